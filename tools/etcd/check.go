@@ -15,7 +15,9 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 )
 
@@ -47,7 +49,7 @@ func checkDatabase(path string) (log *contents, err error) {
 	if err != nil {
 		return nil, err
 	}
-	log = &contents{live: map[string][]byte{}, revision: 1, own: records{members: map[uint64]bool{}}}
+	log = &contents{live: map[string][]byte{}, revision: 1, own: records{members: map[types.ID]*membership.Member{}}}
 	return log, db.View(func(tx *bolt.Tx) error {
 		tree := pages{file, uint64(db.Info().PageSize), map[uint64]bool{}}
 		if err := tree.checkTree(uint64(tx.Cursor().Bucket().Root())); err != nil {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/pkg/v3/pbutil"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
@@ -25,7 +26,7 @@ type records struct {
 	index, term uint64
 	compacted   int64
 	isAlarmed   bool
-	members     map[uint64]bool
+	members     map[types.ID]*membership.Member
 	voters      []uint64
 }
 
@@ -66,7 +67,7 @@ func (r *records) addMember(key, value []byte) error {
 	if !isWhole || !fitsItsAddress(&member) {
 		return fmt.Errorf("the log can have no member at %q with the id %q", member.PeerURLs, key)
 	}
-	r.members[uint64(member.ID)] = true
+	r.members[member.ID] = &member
 	return nil
 }
 
@@ -80,12 +81,13 @@ func decodeExactly(text []byte, value any) bool {
 }
 
 func (r *records) check(lastRevision int64) error {
+	listed := allVote(slices.Collect(maps.Values(r.members)))
 	switch {
 	case r.index == 0 || r.term == 0:
 		return fmt.Errorf("the database does not say how much of the Raft log it has")
 	case r.compacted > lastRevision:
 		return fmt.Errorf("revision %d is compacted, and the last is %d", r.compacted, lastRevision)
-	case len(r.voters) == 0 || !slices.Equal(slices.Sorted(slices.Values(r.voters)), slices.Sorted(maps.Keys(r.members))):
+	case len(r.voters) == 0 || !slices.Equal(slices.Sorted(slices.Values(r.voters)), slices.Sorted(slices.Values(listed.Voters))):
 		return fmt.Errorf("the voters are not the members")
 	}
 	return nil

@@ -176,6 +176,22 @@ async fn a_disk_from_before_a_restore_does_not_replace_the_restored_log() {
     }
 }
 
+/// As when a lost machine is replaced by a clone of its neighbour.
+#[tokio::test]
+async fn a_copy_of_another_members_disk_is_replaced() {
+    let (members, writer) = start().await;
+    members.cut(links_of(0));
+    writer.progress().await;
+    members.save_disk(2);
+    members.kill(&ALL);
+    members.cut([]);
+    let disk = |member| members.tier.folder().disk(member);
+    std::fs::remove_dir_all(disk(1)).unwrap();
+    std::fs::rename(disk(2).with_extension("old"), disk(1)).unwrap();
+    ALL.into_iter().for_each(|member| members.restart(member, Disk::Kept));
+    writer.check(&members).await;
+}
+
 #[tokio::test]
 async fn two_empty_disks_do_not_found_a_new_log() {
     let (members, _writer) = start().await;

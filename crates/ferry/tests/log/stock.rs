@@ -301,3 +301,33 @@ async fn a_cluster_that_tells_only_root_who_leads_serves_all_the_same() {
     let mut store = cluster.store("east", Access { members, ..cluster.access("/a/") });
     assert_eq!(settle(&mut store, append(1, None)).await, Reply::Written);
 }
+
+// Known issue: journal/bugs/own-etcd-rewind.md
+#[tokio::test]
+#[should_panic(expected = "the confirmed write is gone")]
+async fn a_confirmed_write_outlives_one_old_disk() {
+    let mut cluster = Cluster::start().await;
+    let host = cluster.host;
+    let peers = [0, 1, 2].map(|n| format!("m{n}=http://{host}:1250{n}")).join(",");
+    let line = |n, disk| {
+        let (clients, peer) = (format!("https://{host}:1240{n}"), format!("http://{host}:1250{n}"));
+        format!(
+            "--name m{n} --data-dir {disk} --listen-client-urls {clients} --advertise-client-urls {clients} \
+             --listen-peer-urls {peer} --initial-advertise-peer-urls {peer} --initial-cluster {peers} \
+             --cert-file server.pem --key-file server.key"
+        )
+    };
+    let members = Access::to(&[(host, 12400).into()]).members;
+    let mut store = cluster.store("east", Access { members, ..cluster.access("/a/") });
+    let mut ask = async |cluster: &mut Cluster, running: [(u8, &'static str); 2], request| {
+        running.into_iter().for_each(|(n, disk)| drop(cluster.spawn("etcd", &line(n, disk))));
+        let reply = settle(&mut store, request).await;
+        cluster.children.drain(..).for_each(|mut child| drop(child.kill().and_then(|()| child.wait())));
+        reply
+    };
+    ask(&mut cluster, [(0, "a"), (1, "b")], append(1, None)).await;
+    assert!(cluster.command("cp", "-a a old").status().unwrap().success());
+    assert_eq!(ask(&mut cluster, [(0, "a"), (2, "c")], append(2, None)).await, Reply::Written);
+    let read = ask(&mut cluster, [(0, "old"), (1, "b")], Request::Read { after: 0 }).await;
+    assert!(matches!(read, Reply::Read { head, .. } if head.index == 2), "the confirmed write is gone");
+}

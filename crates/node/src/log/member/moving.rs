@@ -134,8 +134,12 @@ fn difference(wanted: &[SocketAddr], listed: Vec<Member>) -> Result<Option<(usiz
     Ok(moved.pop())
 }
 
+pub(super) fn address_in_url(url: &str) -> Option<SocketAddr> {
+    url.rsplit(['/', '@']).next()?.parse().ok()
+}
+
 fn address_of(member: &Member) -> Result<SocketAddr> {
-    let address = member.peer_urls.first().and_then(|url| url.rsplit(['/', '@']).next()?.parse().ok());
+    let address = member.peer_urls.first().and_then(|url| address_in_url(url));
     address.with_context(|| format!("{} has no address", member.name))
 }
 
