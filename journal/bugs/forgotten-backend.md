@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["D1"]
 harm = "wrong answer"
 summary = "After the log is lost, a former backend's UDP reaches its old clients from a port of the pool."
-when = "The log is lost, and the new configuration lacks a tenant's backend that still sends UDP to its old clients."
+when = "The log is lost, and the new configuration lacks a tenant's backend that still sends UDP to its old clients. The tier was founded anew, or no node survived, or the backup lacks the tenant or is of format 7."
 effect = "Those packets reach their client from a port of the NAT pool, instead of being refused."
 remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 +++
@@ -14,7 +14,9 @@ remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 ## Why this is still a bug
 
 If the log and every node are lost, nothing can be done: the backend's packet is the same as one with which that host calls out. But the log can be lost while nodes survive, and their tables list the backend's port.
-They could report it to the new leader, as they report public addresses and the hosts that tenants have lost. The new tier does refuse such packets for `timeouts.udp`, as any successor does, so the backend is told first.
+A restore now [takes those ports over](../decisions/restore-comparison.md), as if their backends had been removed. That leaves out a tier that is founded anew, which takes nothing from
+another tier's nodes, and a tenant that the backup lacks, since ports are listed by the tenant's number. Neither has been tried.
+The new tier does refuse such packets for `timeouts.udp`, as any successor does, so the backend is told first.
 
 ## How it showed
 
@@ -27,5 +29,6 @@ ports of retired backends, which is mended.
 
 ## Tests
 
+- `a_vip_that_was_added_since_the_backup_counts_as_removed_with_its_backends` in `crates/protocol/tests/rules/restores/comparisons.rs`
 - `a_restore_remembers_the_ports_of_retired_backends` in `crates/protocol/tests/rules/restores.rs`
 - `an_answer_of_a_backend_that_a_lost_log_knew_does_not_leave_by_the_nat` in `crates/flows/tests/slot/reaching.rs`, expected to fail

@@ -1,34 +1,37 @@
 +++
 status = "open"
-severity = "low"
-breaks = []
+severity = "medium"
+breaks = ["D86", "D99"]
 harm = "wrong answer"
-summary = "After a restore, a range's new holder can pass for the one in the backup."
-when = "The log is restored from a backup that was taken before a range changed hands behind the same next hop. The range is in `edge.routes`, or no surviving node remembers the change."
-effect = "The new holder passes for the old one: the NAT log gives the old name, and answers go to the old `mac`."
-remedy = "Take a backup after each such change. After a restore, repeat the later changes before the router sends traffic again."
+summary = "After a restore that no switch or instance has outlived, a range's new holder can pass for the one in the backup."
+when = "A backup from before a range changed hands is restored, and every switch and instance has restarted. Or the only survivor is heard after the slots have been dealt out, and until then."
+effect = "The new holder passes for the old one: the NAT log names the wrong customer, and answers go to the old `mac`."
+remedy = "Take a backup after each such change, and leave the nodes running for a restore. If none survived, repeat the later changes before the router sends traffic again."
 +++
 
 # restored-range: a restore can give a range back to its former holder
 
 ## How it showed
 
-By reading, and then in the log's state machine alone.
+A reading of the code found it.
 
 ## Cause
 
-A restore brings back the backup's routes. Surviving nodes report the hosts that *named* tenants have lost since, and the new leader takes those away again. That leaves out:
+A restore brings back the backup's routes, and only a surviving node can say that one has changed hands since.
 
-- ranges in `edge.routes`, though the survivors' tables list those removals too;
-- removals older than the last 4,096;
-- survivors that are first heard after the slots have been dealt out;
-- the case in which no node survives.
+## What is mended
 
-## Fix
+The leader [compares the backup with a survivor's whole table](../decisions/restore-comparison.md). That covers ranges in `edge.routes`, any number of removals,
+and a survivor that is first heard after the slots have been dealt out. If an operator has also changed the configuration by then, the differences are only listed.
 
-None yet. The first three can be mended. The last can too, at a price: a restored tier that hears no survivor could pass no tenant's packets until the operator has confirmed its configuration.
+## What is left
+
+With no survivor, a tier in which nothing has changed since the backup looks the same as one in which a range has changed hands. Two things have not been tried.
+A switch that has restarted could offer the table on its disk. And a tier that hears no survivor could pass no tenant's packets until the operator has confirmed
+its configuration, which would add a step to every such restore.
 
 ## Tests
 
-- `hosts_that_have_changed_hands_since_the_backup_do_not_go_back_to_their_old_tenant` in `crates/protocol/tests/rules/restores.rs`
-- `nor_do_those_of_the_default_tenant_go_back_to_their_old_mac` in `crates/protocol/tests/rules/restores.rs`, expected to fail
+- `a_range_of_the_default_tenant_does_not_go_back_to_its_old_mac` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `a_survivor_that_is_heard_only_after_the_slots_are_dealt_out_is_compared_too` in `crates/sim/tests/races/histories.rs`
+- `a_restore_that_hears_no_survivor_gives_no_range_back_by_itself` in `crates/protocol/tests/rules/restores.rs`, expected to fail

@@ -86,6 +86,7 @@ impl Transcript {
             Record::Forced => {}
             Record::StayedUp { instance, .. } => step(format_args!("instance {instance} stayed up")),
             Record::Preceded(by) => step(format_args!("preceded by {} switches", by.switches.len())),
+            Record::Compared { .. } => step(format_args!("compared")),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
             Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),
             Record::Spread => step(format_args!("spread")),

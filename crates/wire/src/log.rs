@@ -191,6 +191,12 @@ pub enum Record {
         instance: InstanceId,
         since_unix_us: u64,
     },
+    /// The configuration has been compared with the one that an earlier history had from this version on. Since format 8.
+    Compared {
+        history: u64,
+        configured: Version,
+        remains: Option<crate::holding::Remains>,
+    },
 }
 
 impl Record {
@@ -221,6 +227,8 @@ pub struct Predecessor {
     /// Its public addresses, in the order of its pool. Servers may still be sending to any of them.
     pub public: Vec<Ipv4Addr>,
     /// The latest prefixes that its named tenants have lost, each with the version that took it away.
+    ///
+    /// Only a leader or a node of format 7 needs these and `public`. Later ones compare the whole table, and log neither.
     #[serde(default)]
     pub lost_hosts: BTreeSet<(crate::table::Version, crate::tenant::Name, ipnet::IpNet)>,
 }

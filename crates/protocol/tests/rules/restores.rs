@@ -1,4 +1,8 @@
 //! What a restored log carries over, from its backup and from the nodes that outlived the lost one.
+//!
+//! A record `Preceded` with addresses or losses is one that a build of format 7 logged.
+
+mod comparisons;
 
 use ferry_protocol::ClusterState;
 use ferry_wire::api::{Goal, Outcome};
@@ -82,18 +86,18 @@ fn hosts_that_have_changed_hands_since_the_backup_do_not_go_back_to_their_old_te
 // Known issue: journal/bugs/restored-range.md
 #[test]
 #[should_panic(expected = "the old holder has the range again")]
-fn nor_do_those_of_the_default_tenant_go_back_to_their_old_mac() {
-    let held_by = |host: u8| {
-        let route = "side = 'tenants', prefix = '10.0.0.0/24', via = ['127.0.0.7:4789']";
-        config(&format!("edge.routes = [{{ {route}, mac = '02:00:00:00:00:0{host}' }}]"))
-    };
-    let mut lost = ClusterState::new(1, held_by(1));
-    let mut restored = lost.clone().restore(2, &Predecessor::default(), 0);
-    lost.apply(&Record::Configured { config: held_by(2).into() }, 0);
-    restored.apply(&Record::Preceded((&lost.table).into()), 0);
-    assert_ne!(
-        restored.table.config.edge.routes,
-        held_by(1).edge.routes,
-        "the old holder has the range again"
-    );
+fn a_restore_that_hears_no_survivor_gives_no_range_back_by_itself() {
+    let route =
+        "side = 'tenants', prefix = '10.0.0.0/24', via = ['127.0.0.7:4789'], mac = '02:00:00:00:00:01'";
+    let backup = ClusterState::new(1, config(&format!("edge.routes = [{{ {route} }}]")));
+    let restored = backup.restore(2, &Predecessor::default(), 0);
+    assert_eq!(restored.table.config.edge.routes, [], "the old holder has the range again");
+}
+
+#[test]
+fn an_instance_that_was_drained_before_the_backup_stays_cordoned() {
+    let mut tier = Tier::new("");
+    tier.log(Record::Began { goal: Goal::Drain(B.instance()), instances: 1, key: None });
+    tier.log(Record::Ended { operation: 1, outcome: Outcome::Complete, reason: None });
+    assert!(tier.cluster.restore(2, &Predecessor::default(), 0).cordoned.contains_key(&B.instance()));
 }

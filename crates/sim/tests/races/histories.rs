@@ -3,8 +3,8 @@
 use ferry_sim::fault::{Connections, Harm, Severs, Site, Way};
 use ferry_sim::{Backup, Branch, Setup, ms};
 use ferry_wire::api::{Goal, OldTier, Request, Response, Status};
-use ferry_wire::config::Connectionless;
-use ferry_wire::{NodeId, SlotId, SwitchId};
+use ferry_wire::config::{Connectionless, Route};
+use ferry_wire::{NodeId, Side, SlotId, SwitchId};
 
 use crate::script::{A, B, C, COORDINATORS, FOR_GOOD, STALLS, SWITCHES, Script, cut, mute, s, switch};
 
@@ -464,4 +464,45 @@ fn an_init_that_is_sent_again_founds_one_tier() {
         );
     }
     assert!(refusal(script.answer_to(init(3, "twice"))).contains("already holds"));
+}
+
+impl Script {
+    /// Gives a range, which has no traffic, to the hosts behind this MAC address.
+    fn route_a_range<const MAC: u8>(&mut self) -> &mut Self {
+        self.configure(|config| {
+            let (routes, prefix) = (&mut config.edge.routes, "100.99.0.0/24".parse().unwrap());
+            routes.retain(|route| route.prefix != prefix);
+            let usual = routes.iter().find(|route| route.side == Side::Tenants).unwrap().clone();
+            routes.push(Route { prefix, mac: [2, 9, 9, 9, 9, MAC], ..usual });
+        })
+        .wait(s(1))
+    }
+
+    fn has_the_first_holder(&self) -> bool {
+        self.world.cluster().table.config.edge.routes.iter().any(|route| route.mac == [2, 9, 9, 9, 9, 1])
+    }
+}
+
+#[test]
+fn a_restore_withholds_what_the_survivors_know_to_have_changed_hands_and_says_so() {
+    let mut script = Script::new();
+    let backup = script.route_a_range::<1>().world.back_up();
+    script.route_a_range::<2>();
+    for _ in 0..2 {
+        assert!(!script.lose_the_log().restore(&backup).takes_over(s(4)).has_the_first_holder());
+        assert!(script.leaders_view().problems.iter().any(|problem| problem.topic == "restored"));
+    }
+    script.end();
+}
+
+#[test]
+fn a_survivor_that_is_heard_only_after_the_slots_are_dealt_out_is_compared_too() {
+    let mut script = Script::new();
+    let backup = script.route_a_range::<1>().world.back_up();
+    let others = all_but(&script, &[A]);
+    script.route_a_range::<2>().now(&[A], cut(&COORDINATORS), s(8));
+    script.lose_the_log().restart(&others).restore(&backup).wait(s(6));
+    assert!(!script.world.cluster().has_orphans() && script.has_the_first_holder());
+    assert!(!script.takes_over(s(5)).has_the_first_holder());
+    script.end();
 }

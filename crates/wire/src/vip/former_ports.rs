@@ -87,7 +87,7 @@ impl RoutingTable {
     }
 
     /// Drops the older of two like entries. Beyond the limit it drops the oldest, and first those that no longer drain.
-    fn trim_former_ports(&mut self) {
+    pub(crate) fn trim_former_ports(&mut self) {
         let (ports, mut seen) = (&mut self.former_ports, BTreeSet::new());
         ports.reverse();
         ports.retain(|&it| seen.insert(it));

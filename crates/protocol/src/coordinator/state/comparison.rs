@@ -1,0 +1,137 @@
+//! Compares a restored configuration with that of a node which outlived the log.
+//!
+//! The backup's configuration comes back, but for what has [changed hands](ferry_wire::holding) since. The leader logs the
+//! result as an ordinary change, which lists every difference for the operator.
+
+use std::collections::BTreeMap;
+
+use ferry_wire::api::ConfigChange;
+use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::log::{Predecessor, Record};
+use ferry_wire::problems::{Problem, Severity};
+use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::{Config, TenantId};
+use serde::{Deserialize, Serialize};
+
+use super::ClusterState;
+
+const AUTHOR: &str = "the restore";
+/// Of the list of differences, which is part of every snapshot.
+const KEPT_BYTES: usize = 256 << 10;
+/// A day. After that, or after the next change, only the history has the differences.
+const SHOWN_FOR_US: u64 = 86_400_000_000;
+
+/// What the log keeps of the restore with which its history began.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Restored {
+    /// For each earlier history, the version up to which the backup or a comparison has accounted for its changes.
+    pub(super) known: BTreeMap<u64, Version>,
+    /// The last tenant of the backup's.
+    pub(super) last_tenant: TenantId,
+    /// Whether an operator has changed the configuration since.
+    pub(super) is_edited: bool,
+}
+
+impl ClusterState {
+    /// Whether a node whose configuration last changed in this version of that history may know what this log does not.
+    pub fn needs_comparison(&self, history: u64, configured: Version) -> bool {
+        match &self.restored {
+            Some(restored) => restored.known.get(&history).is_none_or(|&known| configured > known),
+            // A build of format 7 restored it.
+            None => self.backup_version().is_some_and(|backup| configured > backup),
+        }
+    }
+
+    fn backup_version(&self) -> Option<Version> {
+        self.takeover.as_ref()?.backup_version
+    }
+
+    pub(in crate::coordinator) fn is_edited_since_restore(&self) -> bool {
+        self.restored.as_ref().is_some_and(|restored| restored.is_edited)
+    }
+
+    pub(super) fn follow_restore(&mut self, record: &Record) {
+        match (&mut self.restored, record) {
+            (Some(restored), Record::Revised(change)) => {
+                restored.is_edited |= change.author.as_deref() != Some(AUTHOR)
+            }
+            (Some(restored), &Record::Compared { history, configured, .. }) => {
+                restored.known.insert(history, configured);
+            }
+            _ => {}
+        }
+    }
+
+    /// The records, for a batch of their own, that put `backup` in force without what has changed hands by the survivor's table.
+    pub fn compare(&self, backup: &Config, survivor: &RoutingTable, unix_us: u64) -> Vec<Record> {
+        let (mut wanted, mut latest) = (backup.clone(), survivor.latest_holdings(backup));
+        latest.extend(self.restored.iter().flat_map(|it| backup.holdings_after(it.last_tenant)));
+        // A tier that serves, and that an operator has changed, knows better than a node that has been cut off all that time.
+        let is_superseded = self.is_dealt_out() && self.is_edited_since_restore();
+        let mut lines = if is_superseded { Vec::new() } else { wanted.withhold(&latest) };
+        let pools = [self.config(), &survivor.config].into_iter().flat_map(|it| &it.public);
+        lines.extend(wanted.adopt_addresses(pools.map(|it| it.address)));
+        lines.extend(survivor.config.differences(backup).iter().map(|it| format!("not restored: {it}")));
+
+        let mut records = self.records_for(&wanted, lines, unix_us);
+        if self.table.format > FIRST_TAGGED {
+            let remains = survivor.remains(latest, &wanted);
+            let remains = if self.is_dealt_out() { remains.without_ports() } else { remains };
+            let (history, configured) = (survivor.identity.history, survivor.configured);
+            records.push(Record::Compared {
+                history,
+                configured,
+                remains: (!is_superseded).then_some(remains),
+            });
+        }
+        records
+    }
+
+    /// The same for nodes of format 7, which send no table.
+    pub(in crate::coordinator) fn compare_with_report(
+        &self,
+        report: &Predecessor,
+        unix_us: u64,
+    ) -> Vec<Record> {
+        let is_later = |version| self.backup_version().is_some_and(|backup| version > backup);
+        let losses = report.lost_hosts.iter().filter(|it| is_later(it.0));
+        let mut wanted = self.config().clone();
+        let mut lines = wanted.withhold_losses(losses.map(|&(_, name, prefix)| (name, prefix)));
+        lines.extend(wanted.adopt_addresses(report.public.iter().copied()));
+        let adopted = wanted.public.iter().skip(self.config().public.len());
+        lines.extend(adopted.map(|it| format!("not restored: {} is in the pool, but retired", it.address)));
+        self.records_for(&wanted, lines, unix_us)
+    }
+
+    fn records_for(&self, wanted: &Config, mut lines: Vec<String>, unix_us: u64) -> Vec<Record> {
+        let (old, count, mut bytes) = (self.config(), lines.len(), 0);
+        lines.retain(|line| {
+            let fits = bytes + line.len() <= KEPT_BYTES;
+            bytes += if fits { line.len() } else { 0 };
+            fits
+        });
+        lines.extend((count > lines.len()).then(|| format!("and {} more", count - lines.len())));
+        let (tenants, rest) = (wanted.tenants.changes_since(&old.tenants), wanted.without_tenants());
+        let records = [
+            (!tenants.is_empty()).then_some(Record::Tenants(tenants)),
+            (rest != old.without_tenants()).then(|| Record::Configured { config: rest.into() }),
+            (!lines.is_empty()).then(|| {
+                let (author, replaced) = (Some(AUTHOR.into()), old.revision());
+                Record::Revised(ConfigChange { unix_us, author, replaced, differences: lines })
+            }),
+        ];
+        records.into_iter().flatten().collect()
+    }
+
+    /// For the status, while the operator has yet to repeat any of the changes that the restore undid.
+    pub(in crate::coordinator) fn restore_problem(&self, unix_us: u64) -> Option<Problem> {
+        let last = self.history.config_changes.back()?;
+        (last.author.as_deref() == Some(AUTHOR) && unix_us.saturating_sub(last.unix_us) < SHOWN_FOR_US).then(
+            || {
+                let message = "the restored configuration is not the one that the tier last ran; \
+                           `ferry history` lists the differences, and what was withheld";
+                Problem { severity: Severity::Warning, topic: "restored".into(), message: message.into() }
+            },
+        )
+    }
+}

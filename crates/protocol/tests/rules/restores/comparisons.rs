@@ -1,0 +1,278 @@
+//! A restore compares its backup with the table of a node that outlived the log.
+
+use ferry_protocol::ClusterState;
+use ferry_wire::config::{PublicAddress, Route};
+use ferry_wire::log::{Predecessor, Record};
+use ferry_wire::tenant::{Tenant, TenantRoute};
+use ferry_wire::{Config, Side, VERSION};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::tier::config;
+
+fn founded(more: &str) -> ClusterState {
+    let mut cluster = ClusterState::new(1, config(more));
+    cluster.apply(&Record::Finalized { format: VERSION }, 0);
+    cluster
+}
+
+fn route(prefix: &str, host: u8) -> TenantRoute {
+    let text = format!("prefix = '{prefix}'\nvia = ['127.0.0.7:4789']\nmac = '02:00:00:00:00:{host:02x}'");
+    toml::from_str(&text).unwrap()
+}
+
+fn tenant(vni: u32, prefixes: &[&str]) -> Option<Tenant> {
+    Some(Tenant { vni, routes: prefixes.iter().map(|it| route(it, 7)).collect(), ..Tenant::default() })
+}
+
+fn set(cluster: &mut ClusterState, name: &str, tenant: Option<Tenant>) {
+    cluster.apply(&Record::Tenants([(name.into(), tenant)].into()), 0);
+}
+
+fn edit(cluster: &mut ClusterState, change: impl FnOnce(&mut Config)) {
+    let mut config = cluster.config().without_tenants();
+    change(&mut config);
+    cluster.apply(&Record::Configured { config: config.into() }, 0);
+    cluster.apply(&Record::Spread, 0);
+}
+
+/// As the leader does it, when a node of `lost` has survived.
+fn restore(backup: &ClusterState, lost: &ClusterState) -> ClusterState {
+    let (history, table) = (lost.table.identity.history, &lost.table);
+    let mut restored = backup.clone().restore(history + 1, &Predecessor::default(), 0);
+    if restored.needs_comparison(history, table.configured) {
+        restored.compare(restored.config(), table, 0).iter().for_each(|record| restored.apply(record, 0));
+    }
+    assert!(!restored.needs_comparison(history, table.configured));
+    restored.apply(&Record::Spread, 0);
+    restored.table.config.validate().unwrap();
+    restored
+}
+
+fn told(cluster: &ClusterState) -> String {
+    cluster.history.config_changes.back().map(|it| it.differences.join("\n")).unwrap_or_default()
+}
+
+/// The name of a host's tenant or, in `edge.routes`, the end of its MAC address.
+fn holder(cluster: &ClusterState, vni: u32, host: &str) -> Option<String> {
+    let (config, host) = (&cluster.table.config, host.parse::<std::net::IpAddr>().unwrap());
+    let edge =
+        config.edge.routes.iter().filter(|it| it.side == Side::Tenants && vni == config.edge.tenants_vni);
+    let mut routes = Vec::from_iter(edge.map(|it| (it.prefix, it.mac[5].to_string())));
+    for named in config.tenants.iter().filter(|it| it.tenant.vni == vni) {
+        routes.extend(named.tenant.routes.iter().map(|it| (it.prefix, named.name.clone())));
+    }
+    routes.into_iter().filter(|it| it.0.contains(&host)).max_by_key(|it| it.0.prefix_len()).map(|it| it.1)
+}
+
+#[test]
+fn a_range_that_is_cut_out_beside_a_nested_route_costs_no_other_host() {
+    let mut lost = founded("");
+    set(&mut lost, "acme", tenant(50, &["10.1.0.0/16", "10.1.1.0/24", "10.9.0.0/24"]));
+    let backup = lost.clone();
+    set(&mut lost, "newco", tenant(50, &["10.1.0.0/24"]));
+    let restored = restore(&backup, &lost);
+    let has =
+        ["10.1.0.5", "10.1.1.5", "10.1.2.5", "10.9.0.5"].map(|host| holder(&restored, 50, host).is_some());
+    assert_eq!(has, [false, true, true, true]);
+    let told = told(&restored);
+    assert!(told.contains("withheld from acme, which no longer had them in VNI 50: 10.1.0.0/24\n"), "{told}");
+    assert!(told.contains("not restored: + tenants.newco"), "{told}");
+}
+
+#[test]
+fn a_range_that_was_lost_and_regained_comes_back() {
+    let mut lost = founded("");
+    set(&mut lost, "acme", tenant(50, &["10.1.0.0/24"]));
+    let backup = lost.clone();
+    set(&mut lost, "acme", tenant(50, &[]));
+    set(&mut lost, "acme", tenant(50, &["10.1.0.0/24"]));
+    let restored = restore(&backup, &lost);
+    assert_eq!((restored.config(), &*told(&restored)), (backup.config(), ""));
+}
+
+#[test]
+fn a_second_restore_withholds_what_the_first_knew_to_be_lost_and_no_more() {
+    let mut lost = founded("");
+    let monday = lost.clone();
+    set(&mut lost, "acme", tenant(50, &["10.1.0.0/24"]));
+    set(&mut lost, "stays", tenant(50, &["10.2.0.0/24"]));
+    let friday = lost.clone();
+    set(&mut lost, "acme", None);
+    set(&mut lost, "newco", tenant(50, &["10.1.0.0/24"]));
+    let restored = restore(&friday, &restore(&monday, &lost));
+    assert_eq!(
+        ["10.1.0.5", "10.2.0.5"].map(|host| holder(&restored, 50, host)),
+        [None, Some("stays".into())]
+    );
+}
+
+#[test]
+fn a_range_of_the_default_tenant_does_not_go_back_to_its_old_mac() {
+    let mut lost = founded("");
+    edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/24", 1).into()]);
+    let backup = lost.clone();
+    edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/24", 2).into()]);
+    assert_eq!(restore(&backup, &lost).table.config.edge.routes, []);
+}
+
+#[test]
+fn a_node_that_was_cut_off_before_the_backup_takes_nothing_from_it() {
+    let (stale, mut backup) = (founded(""), founded(""));
+    set(&mut backup, "acme", tenant(50, &["10.1.0.0/24"]));
+    assert_eq!(restore(&backup, &stale).config(), backup.config());
+}
+
+const VIP: &str = "[[vips]]\naddress = '198.51.100.1:80'\nbackends = [{ address = '172.16.0.2:80' }]";
+
+#[test]
+fn an_address_or_a_vip_that_is_now_anothers_takes_no_new_connection() {
+    let mut lost = founded(VIP);
+    let address = lost.config().public[0].address;
+    let owner = |vni| Some(Tenant { vni, public: vec![address], ..Tenant::default() });
+    set(&mut lost, "acme", owner(50));
+    let backup = lost.clone();
+    lost.apply(&Record::Tenants([("acme".into(), None), ("newco".into(), owner(60))].into()), 0);
+    edit(&mut lost, |config| config.vips[0].tenant = Some("newco".into()));
+    let restored = restore(&backup, &lost).table.config;
+    assert!(restored.public[0].retired && !restored.vips[0].backends[0].takes_new_connections());
+}
+
+#[test]
+fn a_vip_whose_backends_have_all_been_replaced_does_not_lead_to_the_old_ones() {
+    let (backup, mut lost) = (founded(VIP), founded(VIP));
+    edit(&mut lost, |config| config.vips[0].backends[0].address = "172.16.0.9:80".parse().unwrap());
+    assert_eq!(restore(&backup, &lost).table.config.vips, lost.config().vips);
+}
+
+#[test]
+fn an_address_that_has_joined_the_pool_comes_back_retired_though_the_backup_has_a_vip_there() {
+    let (backup, mut lost) = (founded(VIP), founded(VIP));
+    edit(&mut lost, |config| config.vips.clear());
+    edit(&mut lost, |config| config.add_public(&["198.51.100.1".into()]).map(drop).unwrap());
+    let restored = restore(&backup, &lost).table.config;
+    let retired = PublicAddress { address: "198.51.100.1".parse().unwrap(), retired: true };
+    assert_eq!((restored.public.last(), &restored.vips), (Some(&retired), &backup.config().vips));
+}
+
+#[test]
+fn a_vip_that_was_added_since_the_backup_counts_as_removed_with_its_backends() {
+    let (backup, mut lost) = (founded(""), founded(""));
+    let vip = config(&format!("{VIP}\ntenant = 'default'")).vips.remove(0);
+    edit(&mut lost, |config| config.vips.push(vip.clone()));
+    let restored = restore(&backup, &lost).table;
+    assert!(restored.retired_vips.contains(&vip.address));
+    assert!(restored.steered_ports().any(|(port, ..)| port.1 == vip.backends[0].address));
+}
+
+#[test]
+fn a_backup_at_the_limit_of_size_takes_in_later_addresses_too() {
+    let mut backup = founded("");
+    let wide = "ffff:ffff:ffff:ffff:ffff:ffff";
+    let long = TenantRoute {
+        via: vec![format!("[fd00:{wide}:1]:4789").parse().unwrap()],
+        gateway: Some(format!("fd00:{wide}:2").parse().unwrap()),
+        bundled: true,
+        health_check: true,
+        mtu: Some(1400),
+        ..route("10.0.0.0/32", 7)
+    };
+    let host =
+        |n: u32| TenantRoute { prefix: std::net::IpAddr::V4((10 << 24 | n).into()).into(), ..long.clone() };
+    set(
+        &mut backup,
+        "large",
+        Some(Tenant { vni: 50, routes: (0..90_000).map(host).collect(), ..Tenant::default() }),
+    );
+    let mut lost = backup.clone();
+    edit(&mut lost, |config| config.add_public(&["192.0.2.7".into()]).map(drop).unwrap());
+    assert!(lost.config().validate_size().is_err());
+    let restored = restore(&backup, &lost).table.config;
+    assert!(
+        restored.public.len() == lost.config().public.len() && restored.tenants == backup.config().tenants
+    );
+}
+
+#[test]
+fn a_route_that_falls_into_too_many_parts_keeps_the_largest_and_says_so() {
+    let mut lost = founded("");
+    edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/8", 1).into()]);
+    let (backup, vni) = (lost.clone(), lost.config().edge.tenants_vni);
+    (0..100).for_each(|n| set(&mut lost, &format!("t{n}"), tenant(vni, &[&format!("10.{n}.0.1/32")])));
+    let restored = restore(&backup, &lost);
+    let has = ["10.7.0.1", "10.7.9.1", "10.200.0.1"].map(|host| holder(&restored, vni, host).is_some());
+    assert_eq!(has, [false, true, true]);
+    assert!(told(&restored).contains("the routes are too many"));
+}
+
+/// Changes a tenant or `edge.routes`, among sixteen hosts in each of two VNIs.
+fn change_at_random(cluster: &mut ClusterState, random: &mut SmallRng) {
+    let (kind, name) = (random.random_range(0..5), random.random_range(0..4u8));
+    let routes = Vec::from_iter((0..random.random_range(0..4)).map(|_| {
+        let prefix = format!("10.0.0.{}/{}", random.random_range(0..16), random.random_range(28..=32));
+        let route = route(&prefix, if kind == 0 { random.random_range(1..3) } else { 7 });
+        TenantRoute { prefix: route.prefix.trunc(), ..route }
+    }));
+    let mut next = cluster.clone();
+    let (vni, name) = (if name < 3 { 1 } else { 50 }, format!("t{name}"));
+    match kind {
+        0 => edit(&mut next, |config| config.edge.routes = routes.into_iter().map(Route::from).collect()),
+        1 => set(&mut next, &name, None),
+        _ => set(&mut next, &name, Some(Tenant { vni, routes, ..Tenant::default() })),
+    }
+    if next.config().validate().is_ok() {
+        *cluster = next;
+    }
+}
+
+/// The model knows only whom an operator last gave each host.
+#[test]
+fn in_any_history_of_changes_backups_and_restores_a_host_comes_back_only_to_its_last_holder() {
+    let holders = |cluster: &ClusterState| {
+        Vec::from_iter(
+            [1, 50]
+                .map(|vni| (0..16).map(move |n| holder(cluster, vni, &format!("10.0.0.{n}"))))
+                .into_iter()
+                .flatten(),
+        )
+    };
+    let (mut withheld, mut returned) = (0, 0);
+    for seed in 0..400 {
+        let (mut random, mut cluster) = (SmallRng::seed_from_u64(seed), founded(""));
+        edit(&mut cluster, |config| config.edge.routes.clear());
+        let (mut last, mut backups) = (holders(&cluster), vec![cluster.clone()]);
+        // A change between two restores may touch a prefix that only the lost log had, and then none of it is remembered.
+        let (mut is_restored, mut is_exact) = (false, true);
+        for step in 0..40 {
+            let before = holders(&cluster);
+            if step < 12 || random.random_bool(0.5) {
+                change_at_random(&mut cluster, &mut random);
+                for ((last, was), is) in last.iter_mut().zip(before).zip(holders(&cluster)) {
+                    if was != is {
+                        *last = is;
+                    }
+                }
+                is_exact &= !is_restored;
+            } else {
+                let backup = &backups[random.random_range(0..backups.len())];
+                (cluster, is_restored) = (restore(backup, &cluster), true);
+                let (saved, now) = (holders(backup), holders(&cluster));
+                for host in 0..now.len() {
+                    let must_return = is_exact && saved[host] == last[host];
+                    assert!(
+                        now[host] == last[host] || !must_return && now[host].is_none(),
+                        "seed {seed}, step {step}, host {host}: {:?}, {:?}, {:?}",
+                        saved[host],
+                        last[host],
+                        now[host]
+                    );
+                    withheld += usize::from(now[host] != saved[host]);
+                    returned += usize::from(now[host].is_some() && before[host].is_none());
+                }
+                assert!(now == saved || told(&cluster).contains("withheld"), "seed {seed}");
+            }
+            backups.push(cluster.clone());
+        }
+    }
+    assert!(withheld > 1000 && returned > 1000, "{withheld}, {returned}");
+}

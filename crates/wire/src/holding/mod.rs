@@ -1,0 +1,236 @@
+//! Whom a configuration gives each range of hosts, each public address and each VIP.
+//!
+//! A restore compares the holdings of its backup with those of the nodes that outlived the log, and [withholds](Config::withhold)
+//! what has changed hands.
+
+mod withhold;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use siphasher::sip::SipHasher13;
+
+use crate::config::{
+    Backend, BackendState, Edge, FormerPort, PortRole, Route, ServicePort, Vip, VipId, VipProtocol,
+};
+use crate::table::{MAX_RETIRED_VIPS, RoutingTable};
+use crate::tenant::{DEFAULT_NAME, Named, Tenant, TenantRoute};
+use crate::{Config, Side, TenantId};
+
+/// It keeps the table inside one frame. A later restore withholds any others, and says so.
+const MOST_LEFT_OUT: usize = 16_384;
+const MOST_MARKS: usize = 65_536;
+
+/// Something that one customer has at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Resource {
+    /// The hosts of a prefix, but for those of any longer one in that VNI.
+    Hosts {
+        vni: u32,
+        prefix: IpNet,
+    },
+    Address(Ipv4Addr),
+    /// A VIP, in one protocol.
+    Service(VipId),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    /// None for a shared address, and for a VIP of `edge.backends_vni`.
+    tenant: Option<String>,
+    /// Digests of whatever else tells it apart, such as its next hops. The default tenant is many customers, and a name may be used again.
+    marks: BTreeSet<u64>,
+    /// Those of a VIP that take new connections.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    backends: Vec<Backend>,
+}
+
+pub type Holdings = BTreeMap<Resource, Holder>;
+
+/// What a restored table takes over from a survivor's, beside the configuration.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Remains {
+    left_out: Vec<(Resource, Holder)>,
+    /// Their clients and backends may still be sending, as after a removal.
+    vips: Vec<SocketAddr>,
+    ports: Vec<FormerPort>,
+}
+
+fn mark(value: &impl Serialize) -> u64 {
+    SipHasher13::new().hash(&crate::fixed::encode(value))
+}
+
+impl Holder {
+    fn is(&self, other: &Self) -> bool {
+        self.tenant == other.tenant && (self.marks == other.marks || !self.marks.is_disjoint(&other.marks))
+    }
+
+    fn of_edge_route(route: &Route) -> Self {
+        let marks = route.via.iter().map(|hop| mark(&(route.mac, hop.ip().to_canonical(), hop.port())));
+        Self { tenant: Some(DEFAULT_NAME.into()), marks: marks.collect(), backends: Vec::new() }
+    }
+
+    fn of_tenant_route(named: &Named, route: &TenantRoute) -> Self {
+        Self {
+            tenant: Some(named.name.clone()),
+            marks: [mark(&named.id), mark(&route.mac)].into(),
+            backends: Vec::new(),
+        }
+    }
+
+    fn of_vip(vip: &Vip) -> Self {
+        let backends = vip.backends.iter().filter(|it| it.state != BackendState::Gone);
+        let marks = backends.clone().map(|it| mark(&it.address.ip())).collect();
+        Self {
+            tenant: vip.tenant.clone(),
+            marks,
+            backends: backends.filter(|it| it.takes_new_connections()).copied().collect(),
+        }
+    }
+}
+
+/// None if the VIP takes no new connection.
+fn services(vip: &Vip) -> Vec<Resource> {
+    let serves = vip.backends.iter().any(|it| it.takes_new_connections());
+    let takes = |&one: &VipProtocol| serves && [one, VipProtocol::Both].contains(&vip.protocol);
+    let protocols = [VipProtocol::Tcp, VipProtocol::Udp].into_iter().filter(takes);
+    protocols.map(|protocol| Resource::Service(VipId { address: vip.address, protocol })).collect()
+}
+
+fn edge_hosts(vni: u32, routes: &[Route]) -> impl Iterator<Item = (Resource, Holder)> {
+    let routes = routes.iter().filter(|route| route.side == Side::Tenants);
+    routes.map(move |it| (Resource::Hosts { vni, prefix: it.prefix.trunc() }, Holder::of_edge_route(it)))
+}
+
+/// A prefix, and then each that contains it, longest first.
+fn supernets(prefix: IpNet) -> impl Iterator<Item = IpNet> {
+    std::iter::successors(Some(prefix), IpNet::supernet)
+}
+
+impl Edge {
+    /// The VNI and the prefix of each route of the default tenant's.
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = (u32, IpNet)> {
+        self.routes.iter().filter(|it| it.side == Side::Tenants).map(|it| (self.tenants_vni, it.prefix))
+    }
+}
+
+impl Tenant {
+    pub(crate) fn hosts(&self) -> impl Iterator<Item = (u32, IpNet)> {
+        self.routes.iter().map(|it| (self.vni, it.prefix))
+    }
+}
+
+impl Config {
+    /// A retired address is nobody's.
+    pub fn holdings(&self) -> Holdings {
+        let mut all = Holdings::from_iter(edge_hosts(self.edge.tenants_vni, &self.edge.routes));
+        let in_use = self.public.iter().filter(|it| !it.retired);
+        all.extend(in_use.map(|it| (Resource::Address(it.address), Holder::default())));
+        for named in self.tenants.iter() {
+            for route in &named.tenant.routes {
+                let hosts = Resource::Hosts { vni: named.tenant.vni, prefix: route.prefix.trunc() };
+                all.insert(hosts, Holder::of_tenant_route(named, route));
+            }
+            for &address in &named.tenant.public {
+                all.entry(Resource::Address(address)).and_modify(|it| it.tenant = Some(named.name.clone()));
+            }
+        }
+        for vip in &self.vips {
+            all.extend(services(vip).into_iter().map(|service| (service, Holder::of_vip(vip))));
+        }
+        all
+    }
+
+    /// The holdings of the tenants that were added after this one.
+    pub fn holdings_after(&self, last: TenantId) -> Holdings {
+        let is_later = |name: &String| self.tenants.get(name).is_some_and(|named| named.id > last);
+        self.holdings()
+            .into_iter()
+            .filter(|(_, holder)| holder.tenant.as_ref().is_some_and(is_later))
+            .collect()
+    }
+}
+
+impl RoutingTable {
+    /// Who last had each resource, as far as this table knows. It is to be compared with `backup`.
+    pub fn latest_holdings(&self, backup: &Config) -> Holdings {
+        let (mut all, edge) = (self.config.holdings(), &self.config.edge);
+        all.extend(edge_hosts(edge.tenants_vni, &self.announced));
+        // Hosts that have only moved to another VNI are the same hosts.
+        let vni = backup.edge.tenants_vni;
+        if edge.side(vni).is_none() && self.config.tenants.iter().all(|it| it.tenant.vni != vni) {
+            all.extend(edge_hosts(vni, &edge.routes));
+        }
+        self.left_out.iter().cloned().chain(all).collect()
+    }
+
+    /// These hosts have a route in this history, so it no longer matters whose they were in the last.
+    pub(crate) fn forget_left_out(&mut self, routes: impl Iterator<Item = (u32, IpNet)>) {
+        let hosts = |(resource, _): &(Resource, Holder)| match *resource {
+            Resource::Hosts { vni, prefix } => Some((vni, prefix)),
+            _ => None,
+        };
+        let left_out = BTreeSet::from_iter(self.left_out.iter().filter_map(hosts));
+        if left_out.is_empty() {
+            return;
+        }
+        let routes = BTreeSet::from_iter(routes.map(|(vni, prefix)| (vni, prefix.trunc())));
+        let covers = |set: &BTreeSet<_>, (vni, prefix)| supernets(prefix).any(|it| set.contains(&(vni, it)));
+        self.left_out.retain(|it| !hosts(it).is_some_and(|hosts| covers(&routes, hosts)));
+        // Within a wider prefix that stays, they are noted as nobody's.
+        let holes = routes
+            .into_iter()
+            .filter(|&(vni, prefix)| prefix.supernet().is_some_and(|it| covers(&left_out, (vni, it))));
+        self.left_out.extend(holes.map(|(vni, prefix)| (Resource::Hosts { vni, prefix }, Holder::default())));
+        if self.left_out.len() > 2 * MOST_LEFT_OUT {
+            self.left_out.retain(|it| hosts(it).is_none());
+        }
+    }
+
+    /// What this table knows, with these `holdings`, and a tier that runs `restored` would not.
+    pub fn remains(&self, holdings: Holdings, restored: &Config) -> Remains {
+        // Backwards, so that a prefix is kept only with all the longer ones in it.
+        let (kept, mut marks) = (restored.holdings(), 0);
+        let left_out =
+            holdings.into_iter().rev().filter(|(resource, holder)| kept.get(resource) != Some(holder));
+        let left_out = left_out.take(MOST_LEFT_OUT).take_while(|(_, holder)| {
+            marks += holder.marks.len() + holder.backends.len();
+            marks <= MOST_MARKS
+        });
+        let in_both = self.config.tenants.iter().filter_map(|was| {
+            let is = restored.tenants.get(&was.name).filter(|is| is.tenant.vni == was.tenant.vni)?;
+            Some((Some(was.id), Some(is.id)))
+        });
+        let ids = BTreeMap::from_iter(in_both.chain([None, Some(TenantId::DEFAULT)].map(|id| (id, id))));
+        let listed = restored.service_ports();
+        let ports = self.steered_ports().filter_map(|(ServicePort(tenant, address), protocol, role)| {
+            let port = ServicePort(*ids.get(&tenant)?, address);
+            let is_listed = role == PortRole::Listed && listed.contains(&(port, protocol));
+            (!is_listed).then_some(FormerPort(port, protocol, None))
+        });
+        let vips = self.retired_vips.iter().copied().chain(self.config.vips.iter().map(|vip| vip.address));
+        Remains { left_out: left_out.collect(), vips: vips.collect(), ports: ports.collect() }
+    }
+
+    pub(crate) fn take_remains(&mut self, remains: &Remains) {
+        self.left_out = remains.left_out.clone();
+        let Config { edge, tenants, .. } = self.config.clone();
+        self.forget_left_out(edge.hosts().chain(tenants.iter().flat_map(|it| it.tenant.hosts())));
+        let vips = self.config.vips.iter().map(|vip| vip.address);
+        let mut known: BTreeSet<_> = vips.chain(self.retired_vips.iter().copied()).collect();
+        let room = MAX_RETIRED_VIPS.saturating_sub(self.retired_vips.len());
+        self.retired_vips.extend(remains.vips.iter().filter(|&&vip| known.insert(vip)).take(room));
+        self.former_ports.extend(&remains.ports);
+        self.trim_former_ports();
+        self.configured = self.version;
+    }
+}
+
+impl Remains {
+    /// For a tier that has flows already. To steer their ports in another way would remap them.
+    pub fn without_ports(self) -> Self {
+        Self { left_out: self.left_out, ..Self::default() }
+    }
+}
