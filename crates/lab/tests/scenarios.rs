@@ -23,6 +23,7 @@ fn program() -> String {
 static MACHINE: Mutex<()> = Mutex::new(());
 
 struct Bench {
+    /// The reports and the processes' logs. They are kept if the test fails.
     files: TempDir,
     /// The runner's `TMPDIR`. Every process of its tier has this path in its arguments.
     scratch: TempDir,
@@ -42,7 +43,7 @@ impl Bench {
     fn command(&self, scenario: &str) -> Command {
         let mut command = Command::new(program());
         command.arg("run").arg(PathBuf::from(SCENARIOS).join(scenario)).arg("--report").arg(self.report());
-        command.env("TMPDIR", self.scratch.path());
+        command.arg("--logs").arg(self.files.path()).env("TMPDIR", self.scratch.path());
         command
     }
 
@@ -92,6 +93,15 @@ impl Bench {
     fn left_behind(&self) -> Vec<String> {
         let files = paths(self.scratch.path()).map(|path| path.display().to_string());
         self.processes().into_iter().chain(files).collect()
+    }
+}
+
+impl Drop for Bench {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.files.disable_cleanup(true);
+            eprintln!("The reports and logs are kept in {}", self.files.path().display());
+        }
     }
 }
 
