@@ -94,7 +94,11 @@ impl Policy {
         let route =
             vni.filter(|_| from.side() == Side::Tenants).and_then(|it| self.routes.longest(it, source.ip()));
         let named_route = route.map(|(_, &target)| target).filter(|it| it.network.named_tenant().is_some());
-        let (way, flowless) = self.way_of(named_route.map_or(from, |it| it.network), &reading);
+        let network = named_route.map_or(from, |it| it.network);
+        if let Some(vni) = vni.filter(|_| reading.is_error && from.side() == Side::Tenants) {
+            self.check_errors_sender(vni, network, packet)?;
+        }
+        let (way, flowless) = self.way_of(network, &reading);
         let slot = self.slot_of_client(if way.is_from_client() { source } else { destination });
         Ok(Steering { slot, source: source.ip(), is_flowless: flowless.is_some(), named_route })
     }
