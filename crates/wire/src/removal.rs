@@ -191,11 +191,22 @@ fn hops(route: &Route) -> BTreeSet<SocketAddr> {
     route.via.iter().map(|hop| (hop.ip().to_canonical(), hop.port()).into()).collect()
 }
 
-/// The routes of `old`, cut down to the tenants that `new` does not remove.
-pub fn routes_without_removed_tenants(format: u8, old: &Edge, new: &Edge) -> Vec<Route> {
-    let lost = hosts_lost(format, Side::Tenants, old, new);
+/// The routes of `old`, without the tenants that `new` removes and the backends whose range it gives to others. A backend that
+/// only loses its route may serve for as long as its VIP does.
+pub fn routes_without_last_holders(format: u8, old: &Edge, new: &Edge) -> Vec<Route> {
+    let [tenants, backends] = [Side::Tenants, Side::Backends].map(|side| hosts_lost(format, side, old, new));
+    let given_away = routes(new, Side::Backends).filter(|_| format > FIRST_TAGGED).flat_map(|route| {
+        let overlapping =
+            backends.iter().filter(|&it| it.contains(&route.prefix) || route.prefix.contains(it));
+        overlapping.map(|&it| std::cmp::max_by_key(it, route.prefix.trunc(), IpNet::prefix_len))
+    });
+    let backends = IpNet::aggregate(&given_away.collect());
     let cut_down = |was: &Route| {
-        let mut parts = without(was.prefix, if was.side == Side::Tenants { &lost } else { &[] });
+        let mut parts = match was.side {
+            Side::Tenants => without(was.prefix, &tenants),
+            Side::Backends => without(was.prefix, &backends),
+            Side::Outside => vec![was.prefix],
+        };
         // A part must not come to hide a narrower route.
         let narrower =
             routes(old, was.side).map(|it| it.prefix).filter(|it| it.prefix_len() > was.prefix.prefix_len());
