@@ -1,0 +1,366 @@
+//! A range changes hands while some switch or worker still has the old table. Neither holder gets the other's packets.
+
+use std::net::SocketAddr;
+
+use ferry_protocol::{Machine, Switch, Worker};
+use ferry_wire::log::Record;
+use ferry_wire::message::{Message, Order};
+use ferry_wire::packet::build::{IpPacket, Transport};
+use ferry_wire::packet::{Protocol, ip};
+use ferry_wire::{CoordinatorId, NodeId, edge};
+
+use crate::tier::*;
+
+const OUTSIDE: u32 = 2;
+const SERVER: &str = "198.18.0.2:5004";
+const HOST: &str = "10.0.0.2:40000";
+const NEIGHBOUR: &str = "10.0.9.2:40000";
+/// Each side, with its VNI.
+const SIDES: [(&str, u32); 2] = [("tenants", 1), ("backends", 3)];
+/// A customer's number is the last byte of its next hop and of its MAC address.
+const OLD: u8 = 1;
+const NEW: u8 = 2;
+const ROUTER: u8 = 9;
+
+#[derive(Clone, Copy)]
+enum Node {
+    Switch(usize),
+    Worker,
+}
+
+const EVERYONE: [Node; 3] = [Node::Switch(0), Node::Switch(1), Node::Worker];
+
+/// Two switches, and the worker that has every slot. Packets go through the first switch.
+struct Bench {
+    tier: Tier,
+    switches: [Switch; 2],
+    worker: Worker,
+    /// While this is set, the first switch's bundles are lost.
+    loses_bundles: bool,
+}
+
+/// A UDP packet that has left the tier.
+#[derive(Debug)]
+struct Left {
+    to: u8,
+    source: SocketAddr,
+}
+
+fn via(prefix: &str, customer: u8) -> String {
+    format!("prefix = '{prefix}', via = ['192.0.2.{customer}:4789'], mac = '02:00:00:00:00:0{customer}'")
+}
+
+/// A configuration with these routes on one side.
+fn routes(side: &str, routes: &[(&str, u8)]) -> String {
+    let outside = [("0.0.0.0/0", ROUTER), ("::/0", ROUTER)].map(|it| ("outside", it));
+    let all = outside.into_iter().chain(routes.iter().map(|&it| (side, it)));
+    let all =
+        all.map(|(side, (prefix, customer))| format!("{{ side = '{side}', {} }},", via(prefix, customer)));
+    format!("edge.peers = ['192.0.2.0/24']\nedge.routes = [{}]\n", String::from_iter(all))
+}
+
+fn tenant(name: &str, vni: u32, route: &str) -> String {
+    format!("tenants.{name} = {{ vni = {vni}, routes = [{{ {route} }}] }}\n")
+}
+
+impl Bench {
+    fn new(lines: &str) -> Self {
+        let mut tier = Tier::new(lines);
+        tier.log(Record::Finalized { format: ferry_wire::VERSION });
+        let switches = [0, 1].map(|id| Switch::new(SWITCHES[id], applicant(0), 1));
+        let worker = Worker::new(A, applicant(0), 1, [0; 32]);
+        let mut bench = Self { tier, switches, worker, loses_bundles: false };
+        bench.tell(&EVERYONE);
+        bench.run(200);
+        bench
+    }
+
+    /// Logs the first step of a change.
+    fn begin(&mut self, lines: &str) {
+        let config = config(lines);
+        self.tier.log(Record::Tenants(config.tenants.changes_since(&self.tier.cluster.config().tenants)));
+        self.tier.log(Record::Configured { config: config.without_tenants().into() });
+    }
+
+    /// Logs a whole change, which reaches only these nodes.
+    fn change(&mut self, lines: &str, nodes: &[Node]) {
+        self.begin(lines);
+        self.tier.log(Record::Spread);
+        self.tell(nodes);
+    }
+
+    fn tell(&mut self, nodes: &[Node]) -> Vec<Left> {
+        let (now, leader) = (self.tier.now, NodeId::Coordinator(CoordinatorId(0)));
+        for &node in nodes {
+            let message = Message::Order(self.tier.cluster.table.identity, self.tier.table());
+            match node {
+                Node::Switch(id) => self.switches[id].handle_message(now, leader, message),
+                Node::Worker => self.worker.handle_message(now, leader, message),
+            }
+        }
+        self.run(5)
+    }
+
+    /// Runs for so many turns of 10 ms.
+    fn run(&mut self, turns: usize) -> Vec<Left> {
+        let (Self { tier, switches, worker, loses_bundles }, mut left) = (self, Vec::new());
+        let of_worker = tier.life(NodeId::Worker(A));
+        let lives = [0, 1].map(|id| tier.life(NodeId::Switch(SWITCHES[id])));
+        for _ in 0..turns {
+            tier.now = tier.now + ms(10);
+            for (switch, life) in switches.iter_mut().zip(lives) {
+                for (_, payload) in tier.poll(switch).datagrams.iter().filter(|(to, _)| to.0 == of_worker) {
+                    let header = ferry_wire::datagram::Header::read(payload).unwrap().0;
+                    if !(*loses_bundles && matches!(header, ferry_wire::datagram::Header::Bundle { .. })) {
+                        worker.handle_datagram(tier.now, life, payload);
+                    }
+                }
+            }
+            worker.work_off(tier.now);
+            let (incarnation, (held, clock)) = (of_worker.incarnation, Default::default());
+            let out =
+                tier.order(worker, Order::Lease { incarnation, asked_at: tier.now, version: 0, held, clock });
+            for (switch, life) in switches.iter_mut().zip(lives) {
+                for (_, payload) in out.datagrams.iter().filter(|(to, _)| to.0 == life) {
+                    switch.handle_datagram(tier.now, of_worker, payload);
+                }
+            }
+            left.extend(out.egress.iter().filter_map(|(_, datagram)| {
+                let (ip, payload) = ip::split(edge::vxlan_packet(datagram)?).ok()?;
+                let source = (ip.source(), u16::from_be_bytes(*payload.first_chunk()?)).into();
+                (ip.protocol() == Some(Protocol::Udp)).then_some(Left { to: datagram[13], source })
+            }));
+        }
+        left
+    }
+
+    /// Sends a frame from this next hop and MAC address.
+    fn send_frame(&mut self, (hop, mac): (u8, u8), vni: u32, packet: &[u8]) -> Option<Left> {
+        let mut datagram = Vec::new();
+        edge::write_vxlan(&mut datagram, vni, edge::GATEWAY_MAC, packet);
+        datagram[14..20].copy_from_slice(&[2, 0, 0, 0, 0, mac]);
+        self.switches[0].handle_edge(self.tier.now, self.tier.now, ([192, 0, 2, hop], 9).into(), &datagram);
+        self.run(5).pop()
+    }
+
+    /// The public port that a customer's host gets, if its packet passes.
+    fn open(&mut self, customer: u8, vni: u32, host: &str) -> Option<SocketAddr> {
+        self.send_frame((customer, customer), vni, &udp(host, SERVER)).map(|left| left.source)
+    }
+
+    /// The customer that a packet from outside reaches.
+    fn reached_at(&mut self, port: SocketAddr) -> Option<u8> {
+        let server = if port.is_ipv4() { SERVER } else { "[2001:db8:9::2]:5004" };
+        self.send_frame((ROUTER, ROUTER), OUTSIDE, &udp(server, &port.to_string())).map(|left| left.to)
+    }
+
+    #[track_caller]
+    fn assert_serves(&mut self, customer: u8, vni: u32, host: &str) {
+        let port = self.open(customer, vni, host).expect("the holder is refused");
+        assert_eq!(self.reached_at(port), Some(customer));
+    }
+}
+
+fn udp(source: &str, destination: &str) -> Vec<u8> {
+    let [source, destination] = [source, destination].map(|it| it.parse().unwrap());
+    <IpPacket>::to_vec(&IpPacket { source, destination, transport: Transport::Udp, payload: &[0; 20] })
+}
+
+/// The new holder has the range around the old one's, so its next hop needs no announcement.
+fn nested(side: &str) -> [String; 2] {
+    [OLD, NEW].map(|holder| routes(side, &[("10.0.0.0/16", NEW), ("10.0.0.0/24", holder)]))
+}
+
+#[test]
+fn a_switch_that_lacks_a_hand_over_opens_no_flow_for_the_last_holder() {
+    for (side, vni) in SIDES {
+        let [before, after] = nested(side);
+        let mut bench = Bench::new(&before);
+        bench.assert_serves(OLD, vni, HOST);
+        bench.change(&after, &[Node::Switch(1), Node::Worker]);
+        bench.run(300);
+        assert_eq!(bench.open(OLD, vni, HOST), None, "{side}");
+        bench.assert_serves(NEW, vni, NEIGHBOUR);
+        bench.tell(&EVERYONE);
+        bench.assert_serves(NEW, vni, HOST);
+    }
+}
+
+#[test]
+fn nor_does_a_packet_that_it_accepted_then_and_delivers_once_it_has_caught_up() {
+    for (side, vni) in SIDES {
+        let [before, after] = nested(side);
+        let mut bench = Bench::new(&before);
+        bench.change(&after, &[Node::Switch(1), Node::Worker]);
+        bench.run(300);
+        bench.loses_bundles = true;
+        assert_eq!([bench.open(OLD, vni, HOST), bench.open(NEW, vni, NEIGHBOUR)], [None, None]);
+        bench.tell(&EVERYONE);
+        bench.loses_bundles = false;
+        assert_eq!(bench.run(100).len(), 1, "only the neighbour's packet may leave, on the side {side}");
+    }
+}
+
+#[test]
+fn nor_does_it_pass_the_last_holders_packets_in_a_flow_of_the_next() {
+    let [before, after] = nested("tenants");
+    let mut bench = Bench::new(&before);
+    bench.assert_serves(OLD, 1, HOST);
+    bench.change(&after, &[Node::Switch(1), Node::Worker]);
+    let mut datagram = Vec::new();
+    edge::write_vxlan(&mut datagram, 1, edge::GATEWAY_MAC, &udp(HOST, SERVER));
+    bench.switches[1].handle_edge(bench.tier.now, bench.tier.now, ([192, 0, 2, NEW], 9).into(), &datagram);
+    assert_eq!(bench.run(5).len(), 1, "the other switch serves the new holder at once");
+    assert_eq!(bench.open(OLD, 1, HOST), None);
+}
+
+#[test]
+fn a_packet_that_waits_for_its_worker_during_a_hand_over_opens_no_flow_on_either_side() {
+    for (side, vni) in SIDES {
+        let [before, after] = nested(side);
+        let mut bench = Bench::new(&before);
+        bench.loses_bundles = true;
+        assert_eq!([bench.open(OLD, vni, HOST), bench.open(NEW, vni, NEIGHBOUR)], [None, None]);
+        bench.change(&after, &[Node::Switch(0), Node::Switch(1)]);
+        bench.tell(&EVERYONE);
+        bench.loses_bundles = false;
+        assert_eq!(bench.run(100).len(), 1, "only the neighbour's packet may leave, on the side {side}");
+    }
+}
+
+#[test]
+fn a_worker_that_lacks_a_hand_over_gets_no_packet_of_the_next_holder() {
+    for (side, vni) in SIDES {
+        let [before, after] = nested(side);
+        let mut bench = Bench::new(&before);
+        bench.change(&after, &[Node::Switch(0), Node::Switch(1)]);
+        let accepted = counter(&bench.switches[0], "packets_total");
+        assert_eq!(bench.open(NEW, vni, HOST), None, "{side}");
+        assert_eq!(counter(&bench.switches[0], "packets_total"), accepted);
+        bench.assert_serves(NEW, vni, NEIGHBOUR);
+        bench.tell(&EVERYONE);
+        bench.assert_serves(NEW, vni, HOST);
+    }
+}
+
+/// Both tenants are behind one gateway, so a switch with the old table cannot tell their packets apart.
+#[test]
+fn a_worker_that_lacks_a_hand_over_hears_of_it_from_any_switch_that_has_it() {
+    let [before, after] = ["old", "new"].map(|name| {
+        let tenants =
+            (0..20).map(|number| tenant(&format!("{name}{number}"), 5000 + number, &via("10.0.0.0/24", OLD)));
+        routes("tenants", &[("10.0.0.0/16", NEW)]) + &String::from_iter(tenants)
+    });
+    let mut bench = Bench::new(&before);
+    let ports = Vec::from_iter((5000..5020).map(|vni| (vni, bench.open(OLD, vni, HOST).unwrap())));
+    assert!(ports.iter().all(|&(_, port)| bench.reached_at(port) == Some(OLD)));
+    bench.change(&after, &[Node::Switch(1)]);
+    assert_eq!(bench.open(OLD, 5000, HOST), None, "the first are told at once");
+    bench.run(150);
+    for &(vni, port) in &ports {
+        assert_eq!((bench.open(OLD, vni, HOST), bench.reached_at(port)), (None, None), "VNI {vni}");
+    }
+    bench.assert_serves(NEW, 1, HOST);
+    bench.tell(&EVERYONE);
+    ports.iter().for_each(|&(vni, _)| bench.assert_serves(OLD, vni, HOST));
+}
+
+#[test]
+fn nor_does_it_send_a_vips_clients_to_the_last_holder() {
+    for (vip, range, backend) in [
+        ("198.51.100.1:5004", "10.0.0.0/24", "10.0.0.2:5004"),
+        ("[2001:db8:1::1]:5004", "2001:db8:2::/64", "[2001:db8:2::2]:5004"),
+    ] {
+        let bare = routes("tenants", &[])
+            + &tenant("old", 5001, &via(range, OLD))
+            + &tenant("new", 5002, &via(range, NEW));
+        let with_vip = |name| {
+            format!(
+                "{bare}vips = [{{ address = '{vip}', tenant = '{name}', backends = [{{ address = '{backend}' }}] }}]"
+            )
+        };
+        for (next, meanwhile, afterwards) in [("new", None, NEW), ("old", Some(OLD), OLD)] {
+            let (mut bench, vip) = (Bench::new(&with_vip("old")), vip.parse().unwrap());
+            assert_eq!(bench.reached_at(vip), Some(OLD));
+            bench.change(&bare, &[]);
+            bench.change(&with_vip(next), &[Node::Switch(0), Node::Switch(1)]);
+            assert_eq!(bench.reached_at(vip), meanwhile);
+            bench.tell(&EVERYONE);
+            assert_eq!(bench.reached_at(vip), Some(afterwards));
+        }
+    }
+}
+
+#[test]
+fn while_a_hand_over_waits_for_a_switch_the_range_is_nobodys_on_either_side() {
+    for (side, vni) in SIDES {
+        let [before, after] = [OLD, NEW].map(|holder| routes(side, &[("10.0.0.0/24", holder)]));
+        let mut bench = Bench::new(&before);
+        bench.begin(&after);
+        bench.tell(&EVERYONE);
+        assert_eq!([OLD, NEW].map(|holder| bench.open(holder, vni, HOST)), [None, None], "{side}");
+        bench.tier.log(Record::Spread);
+        bench.tell(&EVERYONE);
+        bench.assert_serves(NEW, vni, HOST);
+    }
+}
+
+#[test]
+fn a_vip_whose_removal_waits_with_its_backends_range_opens_no_flow_for_the_next_holder_to_get() {
+    let [before, after] = [OLD, NEW].map(|holder| routes("backends", &[("10.0.0.0/24", holder)]));
+    let vips = "vips = [{ address = '198.51.100.1:5004', backends = [{ address = '10.0.0.2:5004' }] }]";
+    let (mut bench, vip) = (Bench::new(&(before + vips)), "198.51.100.1:5004".parse().unwrap());
+    bench.begin(&after);
+    bench.tell(&EVERYONE);
+    assert_eq!(bench.reached_at(vip), None);
+    bench.tier.log(Record::Spread);
+    bench.tell(&EVERYONE);
+    assert_eq!(bench.reached_at(vip), None);
+}
+
+#[test]
+fn a_removed_tenants_hosts_do_not_go_on_as_the_default_tenants() {
+    let bare = routes("tenants", &[]);
+    let mut bench = Bench::new(&(bare.clone() + &tenant("old", 1, &via("10.0.0.0/24", OLD))));
+    let port = bench.open(OLD, 1, HOST).unwrap();
+    bench.change(&bare, &EVERYONE);
+    assert_eq!(bench.open(OLD, 1, HOST), None);
+    bench.change(&routes("tenants", &[("10.0.0.0/24", NEW)]), &EVERYONE);
+    assert_eq!(bench.reached_at(port), None);
+    bench.assert_serves(NEW, 1, HOST);
+}
+
+#[test]
+fn a_peer_that_speaks_for_a_range_with_no_route_opens_no_flow_for_its_next_holder_to_get() {
+    let speaker =
+        "['192.0.2.0/24', { side = 'tenants', prefix = '192.0.2.1/32', speaks_for = ['10.0.0.0/8'] }]";
+    let mut bench =
+        Bench::new(&routes("tenants", &[("10.0.9.0/24", NEW)]).replace("['192.0.2.0/24']", speaker));
+    assert_eq!([HOST, NEIGHBOUR].map(|host| bench.open(OLD, 1, host).is_some()), [false, true]);
+}
+
+#[test]
+fn in_a_shared_vni_no_tenant_sends_an_ipv6_error_about_anothers_flow() {
+    let tenants =
+        tenant("one", 1, &via("2001:db8:1::/64", OLD)) + &tenant("two", 1, &via("2001:db8:2::/64", OLD));
+    let mut bench = Bench::new(&(routes("tenants", &[("2001:db8:3::/64", OLD)]) + &tenants));
+    for (sender, about, is_taken) in [
+        ("[2001:db8:1::1]:0", "[2001:db8:1::2]:53", true),
+        ("[fe80::1]:0", "[2001:db8:1::2]:53", true),
+        ("[2001:db8:7::1]:0", "[2001:db8:1::2]:53", true),
+        ("[2001:db8:2::2]:0", "[2001:db8:1::2]:53", false),
+        ("[2001:db8:3::2]:0", "[2001:db8:1::2]:53", false),
+        ("[2001:db8:1::2]:0", "[2001:db8:3::2]:53", false),
+    ] {
+        let client = "[2001:db8:9::2]:5004";
+        let [source, destination] = [sender, client].map(|it| it.parse().unwrap());
+        let (transport, payload) = (Transport::FragmentationNeeded { mtu: 1300 }, &udp(client, about));
+        let before = counter(&bench.switches[0], "packets_total");
+        bench.send_frame(
+            (OLD, OLD),
+            1,
+            &<IpPacket>::to_vec(&IpPacket { source, destination, transport, payload }),
+        );
+        assert_eq!(counter(&bench.switches[0], "packets_total") > before, is_taken, "{sender}");
+    }
+}
