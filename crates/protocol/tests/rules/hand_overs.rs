@@ -6,7 +6,7 @@ use ferry_protocol::{Machine, Switch, Worker};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{IpPacket, Transport};
-use ferry_wire::packet::{Protocol, ip};
+use ferry_wire::packet::{Protocol, ip, ipv4};
 use ferry_wire::{CoordinatorId, NodeId, edge};
 
 use crate::tier::*;
@@ -37,6 +37,8 @@ struct Bench {
     worker: Worker,
     /// While this is set, the first switch's bundles are lost.
     loses_bundles: bool,
+    /// Those that have left the tier.
+    fragments: Vec<Vec<u8>>,
 }
 
 /// A UDP packet that has left the tier.
@@ -69,7 +71,7 @@ impl Bench {
         tier.log(Record::Finalized { format: ferry_wire::VERSION });
         let switches = [0, 1].map(|id| Switch::new(SWITCHES[id], applicant(0), 1));
         let worker = Worker::new(A, applicant(0), 1, [0; 32]);
-        let mut bench = Self { tier, switches, worker, loses_bundles: false };
+        let mut bench = Self { tier, switches, worker, loses_bundles: false, fragments: Vec::new() };
         bench.tell(&EVERYONE);
         bench.run(200);
         bench
@@ -103,7 +105,7 @@ impl Bench {
 
     /// Runs for so many turns of 10 ms.
     fn run(&mut self, turns: usize) -> Vec<Left> {
-        let (Self { tier, switches, worker, loses_bundles }, mut left) = (self, Vec::new());
+        let (Self { tier, switches, worker, loses_bundles, fragments }, mut left) = (self, Vec::new());
         let of_worker = tier.life(NodeId::Worker(A));
         let lives = [0, 1].map(|id| tier.life(NodeId::Switch(SWITCHES[id])));
         for _ in 0..turns {
@@ -126,7 +128,9 @@ impl Bench {
                 }
             }
             left.extend(out.egress.iter().filter_map(|(_, datagram)| {
-                let (ip, payload) = ip::split(edge::vxlan_packet(datagram)?).ok()?;
+                let packet = edge::vxlan_packet(datagram)?;
+                fragments.extend(ip::is_fragment(packet).then(|| packet.to_vec()));
+                let (ip, payload) = ip::split(packet).ok()?;
                 let source = (ip.source(), u16::from_be_bytes(*payload.first_chunk()?)).into();
                 (ip.protocol() == Some(Protocol::Udp)).then_some(Left { to: datagram[13], source })
             }));
@@ -362,5 +366,43 @@ fn in_a_shared_vni_no_tenant_sends_an_ipv6_error_about_anothers_flow() {
             &<IpPacket>::to_vec(&IpPacket { source, destination, transport, payload }),
         );
         assert_eq!(counter(&bench.switches[0], "packets_total") > before, is_taken, "{sender}");
+    }
+}
+
+/// Each calls its own forward, from the public address that they share and with the same identification.
+#[test]
+fn two_tenants_hairpinned_fragments_are_not_joined() {
+    let forward = |port, name| {
+        format!(
+            "{{ address = '203.0.113.1:{port}', tenant = '{name}', backends = [{{ address = '10.0.0.9:700' }}] }}"
+        )
+    };
+    let lines = routes("tenants", &[]).replace("prefix = '0.0.0.0/0'", "mtu = 1400, prefix = '0.0.0.0/0'")
+        + &tenant("one", 5001, &via("10.0.0.0/24", OLD))
+        + &tenant("two", 5002, &via("10.0.0.0/24", NEW))
+        + &format!("public = ['203.0.113.1']\nvips = [{}, {}]", forward(1, "one"), forward(2, "two"));
+    for has_checksum in [false, true] {
+        let mut bench = Bench::new(&lines);
+        // The first datagrams open their flows, and the second take the fast path.
+        for _ in 0..2 {
+            let [one, two] = [OLD, NEW].map(|customer| {
+                let (source, destination) =
+                    (HOST.parse().unwrap(), ([203, 0, 113, 1], customer.into()).into());
+                let (transport, payload) = (Transport::Udp, &[customer; 1420]);
+                let mut packet = <IpPacket>::to_vec(&IpPacket { source, destination, transport, payload });
+                let ip = ipv4::Header { fragment: 0.into(), ..*ipv4::split(&packet).unwrap().0 };
+                ip.write_with_checksum(&mut packet[..20]);
+                if !has_checksum {
+                    packet[26..28].fill(0);
+                }
+                bench.fragments.clear();
+                bench.send_frame((customer, customer), 5000 + u32::from(customer), &packet);
+                <[_; 2]>::try_from(bench.fragments.clone()).unwrap()
+            });
+            for (last, reached) in [(&two[1], None), (&one[1], Some(OLD))] {
+                bench.send_frame((ROUTER, ROUTER), OUTSIDE, &one[0]);
+                assert_eq!(bench.send_frame((ROUTER, ROUTER), OUTSIDE, last).map(|left| left.to), reached);
+            }
+        }
     }
 }
