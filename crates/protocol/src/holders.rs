@@ -23,13 +23,13 @@ const REMEMBER_FOR: Duration = Duration::from_hours(1);
 /// A prefix in a VNI.
 type Range = (u32, IpNet);
 /// A VIP's address, and the number of one protocol.
-type Service = (SocketAddr, u8);
+pub type Service = (SocketAddr, u8);
 
 #[derive(Default)]
 pub struct Holders {
     /// Nothing has changed hands since then.
     pub changed_at: Time,
-    /// Each time that a route to tenants came, went or got another tenant, oldest first, with whose it was from then on.
+    /// Each time that a route to tenants or backends came, went or got another tenant, oldest first, with whose it was from then on.
     routes: HashMap<Range, Vec<(Time, Option<Network>)>>,
     /// When this node last heard that a network had lost these hosts. It may have them back, as another customer's.
     losses: HashMap<(Network, IpNet), Time>,
@@ -71,9 +71,9 @@ impl Holders {
 
     fn follow_routes(&mut self, now: Time, table: &RoutingTable, tenants: &Tenants) {
         let edge = &table.config.edge;
-        let of_default = edge.routes.iter().filter(|route| route.side == Side::Tenants);
+        let of_default = edge.routes.iter().filter(|route| route.side != Side::Outside);
         let mut after =
-            HashMap::from_iter(of_default.map(|it| ((edge.tenants_vni, it.prefix.trunc()), it.side.into())));
+            HashMap::from_iter(of_default.map(|it| ((edge.vni(it.side), it.prefix.trunc()), it.side.into())));
         let mut before = std::mem::replace(&mut self.default_routes, after.clone());
         let old = std::mem::replace(&mut self.tenants, tenants.clone());
         for [was, is] in tenants.replaced_since(&old) {
@@ -119,10 +119,17 @@ impl Holders {
 
     /// Whether the packet is for a VIP that has changed hands since then.
     pub fn has_vip_changed_hands(&self, since: Time, packet: &[u8]) -> bool {
-        let Ok((ip, payload)) = ip::split_quoted(packet) else { return false };
-        let port = payload.first_chunk().map(|&[_, _, high, low]| u16::from_be_bytes([high, low]));
-        let service = port.zip(ip.protocol()).map(|(port, it)| ((ip.destination(), port).into(), it as u8));
-        service.and_then(|it| self.vips.get(&it)).is_some_and(|holder| since < holder.since)
+        service_of(packet).and_then(|it| self.vips.get(&it)).is_some_and(|holder| since < holder.since)
+    }
+
+    /// False if ranges and VIPs have only been added, as far back as this node remembers.
+    pub fn has_any_lost(&self) -> bool {
+        !self.losses.is_empty() || self.vips.values().any(|holder| holder.since > Time::ZERO)
+    }
+
+    /// The network that a VIP leads to, or last led to.
+    pub fn of_vip(&self, service: Service) -> Option<Network> {
+        self.vips.get(&service).map(|holder| holder.network)
     }
 
     /// The same for a tenant's host in a VNI.
@@ -143,6 +150,13 @@ impl Holders {
     pub fn lost_at(&self, network: Network, host: IpAddr) -> Option<Time> {
         prefixes(host).filter_map(|prefix| self.losses.get(&(network, prefix))).copied().max()
     }
+}
+
+/// What a packet is for, if that is a VIP.
+pub fn service_of(packet: &[u8]) -> Option<Service> {
+    let (ip, payload) = ip::split_quoted(packet).ok()?;
+    let &[_, _, high, low] = payload.first_chunk()?;
+    Some(((ip.destination(), u16::from_be_bytes([high, low])).into(), ip.protocol()? as u8))
 }
 
 fn ranges(named: &Named) -> impl Iterator<Item = (Range, Network)> {

@@ -3,6 +3,8 @@
 //! The table lists these, each with the version that made it. A worker therefore ends those flows even if it sees only a later
 //! configuration, in which the same address serves somebody else.
 
+pub mod hand_over;
+
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
 
@@ -193,7 +195,7 @@ fn hops(route: &Route) -> BTreeSet<SocketAddr> {
 
 /// The routes of `old`, without the tenants that `new` removes and the backends whose range it gives to others. A backend that
 /// only loses its route may serve for as long as its VIP does.
-pub fn routes_without_last_holders(format: u8, old: &Edge, new: &Edge) -> Vec<Route> {
+pub fn routes_without_removed_tenants(format: u8, old: &Edge, new: &Edge) -> Vec<Route> {
     let [tenants, backends] = [Side::Tenants, Side::Backends].map(|side| hosts_lost(format, side, old, new));
     let given_away = routes(new, Side::Backends).filter(|_| format > FIRST_TAGGED).flat_map(|route| {
         let overlapping =

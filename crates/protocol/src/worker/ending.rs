@@ -16,8 +16,12 @@ const SWEEPS_PER_STEP: usize = 4;
 const STEP_EVERY: Duration = Duration::from_micros(250);
 
 impl Life<'_> {
-    /// Takes a step if one is due, and returns when the next will be.
+    /// Does what is due after a removal, and returns when more will be.
     pub fn poll_ending(&mut self) -> Time {
+        self.poll_hand_overs().min(self.take_ending_step())
+    }
+
+    fn take_ending_step(&mut self) -> Time {
         let State { cx, egress, lease, slots, ending_at, .. } = &mut *self.state;
         if !lease.holds(self.now) {
             return Time::NEVER;

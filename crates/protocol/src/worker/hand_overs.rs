@@ -1,34 +1,74 @@
-//! A worker drops the packets that were on their way to it while their range or VIP [changed hands](crate::holders).
+//! A worker serves a range or a VIP that has [changed hands](crate::holders) only for the holder that it and the packet's
+//! switch agree on.
 //!
 //! A named tenant's packet has that tenant's number in its label, and no number is used twice. But the hosts of `edge.routes`
-//! are one network whoever holds them, and a client's packet says nothing of whose its VIP was.
+//! are one network whoever holds them, and a client's packet says nothing of whose its VIP was. So the worker drops:
+//!
+//! - a packet that reached its switch before both that switch and this worker had the change;
+//! - every packet of the range or VIP, once any switch has told it of a change that its own table lacks.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ferry_flows::Policy;
 use ferry_wire::datagram::Origin;
 use ferry_wire::packet::ip;
-use ferry_wire::routes::Routes;
+use ferry_wire::removal::hand_over::{HandOver, Missed};
+use ferry_wire::table::Version;
 use ferry_wire::tenant::Tenants;
 use ferry_wire::{Incarnation, Network, SwitchId, Time};
 
 use super::{Life, State};
-use crate::holders::{CHANGED_HANDS, Holders};
-use crate::link::sender::before;
+use crate::holders::{CHANGED_HANDS, Holders, service_of};
+
+/// Beyond this many of a switch's former tables, the oldest two count as one.
+const MOST_FORMER_TABLES: usize = 64;
+/// A switch that is not known to have a hand-over is asked again after this long, and then at twice the age each time.
+const FIRST_RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct HandOvers {
     holders: Holders,
-    /// For each switch, a time before which none of the packets that it still keeps had arrived. A packet's stamp can make it
-    /// seem 134 ms too old, and without this the next holder would be turned away for so long.
-    earliest: BTreeMap<SwitchId, (Incarnation, Time)>,
+    /// The version in which hosts of `edge.routes` last changed hands.
+    latest: Version,
+    switches: BTreeMap<SwitchId, Switch>,
+    /// Those that may yet send a packet of a last holder's.
+    unsettled: BTreeSet<SwitchId>,
+    missed: Missed,
+    ask_again_at: Option<Time>,
+}
+
+/// What one life of a switch has said with its leases.
+struct Switch {
+    life: Incarnation,
+    /// None of the packets that it still keeps had arrived before this. A packet's stamp can make it seem 134 ms too old, and
+    /// without this the next holder would be turned away for so long.
+    earliest: Time,
+    /// Of its table.
+    version: Version,
+    /// The tables that lacked a hand-over and by which it may have accepted those packets, oldest first. Each comes with a
+    /// time by which it was replaced.
+    former: Vec<(Version, Time)>,
+}
+
+impl Switch {
+    /// The oldest table that it can have had then.
+    fn version_at(&self, time: Time) -> Version {
+        self.former.iter().find(|&&(_, until)| time < until).map_or(self.version, |&(version, _)| version)
+    }
 }
 
 impl HandOvers {
-    /// Takes a switch's word that, at some time after `asked_at`, no packet had `waited` longer.
-    pub fn handle_word(&mut self, switch: SwitchId, life: Incarnation, asked_at: Time, waited: Duration) {
-        let known = self.earliest.entry(switch).or_default();
-        *known = (life, before(asked_at, waited)).max(*known);
+    /// Whether no packet of this switch's needs a check.
+    #[inline]
+    pub fn is_settled(&self, switch: SwitchId) -> bool {
+        self.missed.is_empty() && !self.unsettled.contains(&switch)
+    }
+
+    /// Whether the packet would be dropped if it were old enough. It must then take the path on which its age is worked out.
+    #[cold]
+    pub fn is_in_doubt(&self, from: Network, packet: &[u8], policy: &Policy) -> bool {
+        self.has_changed_hands((Time::ZERO, 0), from, packet, policy)
     }
 
     /// Whether a packet that may have arrived as early as this must be dropped.
@@ -39,34 +79,144 @@ impl HandOvers {
         origin: &Origin,
         from: Network,
         packet: &[u8],
-        routes: &Routes,
+        policy: &Policy,
     ) -> bool {
-        if arrived_at >= self.holders.changed_at {
+        if arrived_at >= self.holders.changed_at && self.is_settled(origin.switch) {
             return false;
         }
-        let earliest = self.earliest.get(&origin.switch).filter(|it| it.0 == origin.incarnation);
-        let since = earliest.map_or(arrived_at, |it| it.1.max(arrived_at));
-        let Some(((ip, _), vni)) = ip::split_quoted(packet).ok().zip(routes.vni(from)) else { return false };
-        let has_had_another =
-            from.named_tenant().is_none() && self.holders.lost_at(from, ip.source()).is_some();
-        has_had_another && self.holders.has_host_changed_hands(since, vni, ip.source())
-            || self.holders.has_vip_changed_hands(since, packet)
+        let switch = self.switches.get(&origin.switch).filter(|it| it.life == origin.incarnation);
+        let since = switch.map_or(arrived_at, |it| it.earliest.max(arrived_at));
+        self.has_changed_hands((since, switch.map_or(0, |it| it.version_at(since))), from, packet, policy)
+    }
+
+    /// Whether the packet's source or VIP has done so since this time here, or since this version.
+    fn has_changed_hands(
+        &self,
+        (since, version): (Time, Version),
+        from: Network,
+        packet: &[u8],
+        policy: &Policy,
+    ) -> bool {
+        let Some(((ip, _), vni)) = ip::split_quoted(packet).ok().zip(policy.routes.vni(from)) else {
+            return false;
+        };
+        let (Self { holders, missed, .. }, host) = (self, ip.source());
+        let has_had_another = from.named_tenant().is_none() && policy.has_changed_hands(from, host, 0);
+        has_had_another
+            && (policy.has_changed_hands(from, host, version)
+                || holders.has_host_changed_hands(since, vni, host))
+            || holders.has_vip_changed_hands(since, packet)
+            || missed.has_host(from, host)
+            || service_of(packet).is_some_and(|it| missed.has_vip(it))
+    }
+
+    /// Refuses a translated packet for a host that has changed hands without this worker's table saying so.
+    #[inline(always)]
+    pub fn check_exit(&self, to: Network, packet: &[u8]) -> Result<(), &'static str> {
+        let is_anothers = !self.missed.is_empty()
+            && ip::split_quoted(packet).is_ok_and(|(ip, _)| self.missed.has_host(to, ip.destination()));
+        if is_anothers { Err(CHANGED_HANDS) } else { Ok(()) }
+    }
+
+    /// A VIP that is only added again for the same tenant keeps its flows.
+    fn note_missed(&mut self, version: Version, hand_over: HandOver) {
+        match hand_over {
+            HandOver::Hosts { network, prefix } => self.missed.add_hosts(version, Network(network), prefix),
+            HandOver::Vip { address, protocol, network } => {
+                for service in protocol.each().iter().map(|&it| (address, it as u8)) {
+                    if self.holders.of_vip(service).is_some_and(|holder| Some(holder.0) != network) {
+                        self.missed.add_vip(version, service);
+                    }
+                }
+            }
+        }
     }
 }
 
 impl Life<'_> {
     pub(super) fn follow_hand_overs(&mut self) {
-        let State { hand_overs: HandOvers { holders, .. }, egress, lease, directory, .. } = &mut *self.state;
-        holders.follow(self.now, self.membership.table(), &Tenants::default());
-        if holders.changed_at < self.now {
+        let State { hand_overs, egress, lease, directory, .. } = &mut *self.state;
+        let (HandOvers { holders, latest, switches, unsettled, missed, ask_again_at }, table) =
+            (hand_overs, self.membership.table());
+        holders.follow(self.now, table, &Tenants::default());
+        missed.catch_up(table.version);
+        let is_unnamed =
+            |it| matches!(it, HandOver::Hosts { network, .. } if Network(network).named_tenant().is_none());
+        let found = table.removals.iter().rfind(|(_, it)| HandOver::of(it).is_some_and(is_unnamed));
+        *latest = found.map_or(0, |&(version, _)| version);
+        if holders.changed_at < self.now || *latest == 0 && !holders.has_any_lost() {
             return;
         }
+        unsettled.extend(switches.keys());
         lease.ask_everyone(directory);
+        *ask_again_at = Some(self.now + FIRST_RETRY);
         // These have been translated, and would be routed only as they leave.
         let dropped = egress.held_for_order.drop_those(|to, packet| {
             ip::split_quoted(packet)
                 .is_ok_and(|(ip, _)| holders.lost_at(to, ip.destination()) == Some(self.now))
         });
         (0..dropped).for_each(|_| self.counts.dropped.count(CHANGED_HANDS));
+    }
+
+    /// A request or its answer may be lost, and the next holder should not then wait for a whole round of leases. Returns when
+    /// to call it again.
+    pub(super) fn poll_hand_overs(&mut self) -> Time {
+        let State {
+            hand_overs: HandOvers { holders, latest, switches, ask_again_at, .. },
+            lease,
+            timing,
+            ..
+        } = &mut *self.state;
+        if ask_again_at.is_none_or(|at| self.now < at) {
+            return ask_again_at.unwrap_or(Time::NEVER);
+        }
+        let age = self.now - holders.changed_at;
+        *ask_again_at = None;
+        for (&id, switch) in switches.iter().filter(|(_, switch)| switch.version < *latest) {
+            lease.ask_out_of_turn(id, switch.life);
+            *ask_again_at = (age < timing.lease_round()).then(|| self.now + age.max(FIRST_RETRY));
+        }
+        self.now
+    }
+
+    /// Takes from a lease the `version` of the switch's table, the hand-overs that this worker's lacked when it asked, and a time
+    /// before which no packet that the switch still keeps had arrived.
+    pub(super) fn compare_tables(
+        &mut self,
+        (id, life): (SwitchId, Incarnation),
+        version: Version,
+        missed: Vec<(Version, HandOver)>,
+        earliest: Time,
+    ) {
+        let State { hand_overs, lease, .. } = &mut *self.state;
+        for (made_in, hand_over) in missed.into_iter().filter(|it| it.0 > self.membership.version()) {
+            hand_overs.note_missed(made_in, hand_over);
+        }
+        let new = || Switch { life, earliest, version, former: Vec::new() };
+        let switch = hand_overs.switches.entry(id).or_insert_with(new);
+        if life < switch.life {
+            return;
+        } else if life > switch.life {
+            *switch = new();
+        }
+        switch.earliest = earliest.max(switch.earliest);
+        switch.former.retain(|&(_, until)| until > switch.earliest);
+        if version > switch.version && switch.version < hand_overs.latest {
+            if switch.former.len() == MOST_FORMER_TABLES {
+                switch.former[0].1 = switch.former.remove(1).1;
+            }
+            switch.former.push((switch.version, self.now));
+            // The next answer will show that the packets of that table are gone.
+            lease.ask_out_of_turn(id, life);
+        }
+        switch.version = version.max(switch.version);
+        let is_settled = switch.version >= hand_overs.latest
+            && switch.former.is_empty()
+            && switch.earliest >= hand_overs.holders.changed_at;
+        if is_settled {
+            hand_overs.unsettled.remove(&id)
+        } else {
+            hand_overs.unsettled.insert(id)
+        };
     }
 }

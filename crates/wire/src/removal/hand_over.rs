@@ -11,7 +11,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::Network;
 use crate::config::VipProtocol;
-use crate::packet::Protocol;
 use crate::prefix_table::PrefixTables;
 use crate::removal::Removal;
 use crate::table::Version;
@@ -61,17 +60,16 @@ impl Missed {
         self.hosts.is_empty() && self.vips.is_empty()
     }
 
-    pub fn add(&mut self, version: Version, hand_over: HandOver) {
-        let raise = |known: &mut Version| *known = version.max(*known);
-        match hand_over {
-            HandOver::Hosts { network, prefix } => {
-                raise(self.hosts.entry((network, prefix.trunc())).or_default());
-                self.hosts_by_network.set(network, prefix, Some(()));
-            }
-            HandOver::Vip { address, protocol, .. } => {
-                protocol.each().iter().for_each(|&it| raise(self.vips.entry((address, it as u8)).or_default()));
-            }
-        }
+    pub fn add_hosts(&mut self, version: Version, network: Network, prefix: IpNet) {
+        let known = self.hosts.entry((network.0, prefix.trunc())).or_default();
+        *known = version.max(*known);
+        self.hosts_by_network.set(network.0, prefix, Some(()));
+    }
+
+    /// A VIP goes by its address and the number of one protocol.
+    pub fn add_vip(&mut self, version: Version, vip: (SocketAddr, u8)) {
+        let known = self.vips.entry(vip).or_default();
+        *known = version.max(*known);
     }
 
     /// Forgets those that a table of this version has.
@@ -86,7 +84,7 @@ impl Missed {
         self.hosts_by_network.longest(network.0, host).is_some()
     }
 
-    pub fn has_vip(&self, address: SocketAddr, protocol: Protocol) -> bool {
-        self.vips.contains_key(&(address, protocol as u8))
+    pub fn has_vip(&self, vip: (SocketAddr, u8)) -> bool {
+        self.vips.contains_key(&vip)
     }
 }
