@@ -20,6 +20,8 @@ Switches go on steering a former backend's port by each packet's destination. Th
 
 To forget a port once every slot reports that it has no flow there. One long connection would then block the port, and the leader would need a new census.
 
+At first the note of an ended flow lasted one `timeouts.udp`. Three seeds with timeouts under a second then had a late answer leave by the NAT. It now lasts two minutes at least. A packet that comes later still cannot be told from a call.
+
 ## Cost
 
 Calls from such a port take the slow path. The table remembers 8,192 ports. When it has to forget one, the translated flows from that port are ended, and their ends are told. After a failover, UDP from the port of a backend that was only left out is taken for a lost flow's answers until it pauses for a timeout.

@@ -68,6 +68,7 @@ impl Slot {
 
 /// For a balanced flow that has ended.
 pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
+    super::former_backends::note(ports, record, policy);
     let Some(until) = may_send_until(record, &ports.aliases, policy) else { return };
     let flow = &record.flow;
     let [client, vip, backend] =

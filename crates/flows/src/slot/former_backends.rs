@@ -7,10 +7,36 @@ use ferry_wire::config::PortRole;
 use ferry_wire::packet::{Protocol, ip};
 
 use super::Slot;
-use crate::record::{Key, Kind, Way};
+use crate::clock::Deadline;
+use crate::ports::Ports;
+use crate::record::{Key, Kind, Record, Tuple, Way};
+use crate::service_ports::is_always_a_service;
 use crate::tcp::Segment;
 use crate::timeouts::Class;
-use crate::{Context, Lookup};
+use crate::{Context, Lookup, Policy};
+
+/// However short `timeouts.udp` is, a backend may take a client to be reachable for two minutes (RFC 4787 REQ-5).
+const CLIENT_IS_KEPT_NS: u64 = 120_000_000_000;
+/// The purpose of the digests that say so. They lie among the streams.
+const FORMER_CLIENT: u8 = 13;
+
+/// For a balanced flow that has ended. As a rule the note of its stream lasts long enough.
+pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
+    let answer = record.flow.server_key();
+    if record.flow.client_key().class() == Class::Udp
+        && record.timeout.as_ns() < CLIENT_IS_KEPT_NS
+        && !is_always_a_service(answer.network, answer.tuple.source.port())
+    {
+        ports.streams.insert(
+            of_client(answer.tuple, policy),
+            Deadline::after(record.deadline.as_ns(), CLIENT_IS_KEPT_NS),
+        );
+    }
+}
+
+fn of_client(answer: Tuple, policy: &Policy) -> u64 {
+    policy.hasher.digest(FORMER_CLIENT, answer.source, answer.destination)
+}
 
 impl Slot {
     /// The packet's lookup as a translated one, if it seems to be a backend's answer and is not.
@@ -36,9 +62,12 @@ impl Slot {
                 ip::split(packet).ok().filter(|_| !lookup.is_error).map(|(_, it)| Segment::read(it));
             return has_flow && !matches!(segment, Some(Ok(segment)) if segment.opens());
         }
+        let earliest_ns = cx.earliest_ns(now_ns);
         has_flow
             || self.has_backends_stream(key, now_ns, cx)
+            || self.ports.streams.contains(of_client(key.tuple, &cx.policy), earliest_ns)
             || role == PortRole::LeftOut
-                && self.may_be_orphan(key, Class::Udp, cx.earliest_ns(now_ns), &cx.policy)
+                && (self.deaths > 0 && earliest_ns < CLIENT_IS_KEPT_NS
+                    || self.may_be_orphan(key, Class::Udp, earliest_ns, &cx.policy))
     }
 }

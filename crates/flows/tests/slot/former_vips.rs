@@ -148,3 +148,18 @@ fn a_forward_on_a_port_of_the_pool_keeps_its_udp_when_it_is_left_out_and_put_bac
     tier.follow(&[&both(&[port]), &both(&[]), &both(&[port])]);
     tier.forwards(Outside, &udp(CLIENT, port), Tenants);
 }
+
+#[test]
+fn a_short_timeout_does_not_turn_a_former_backends_late_answer_into_a_call() {
+    let [mut before, mut after] = [both(&[VIP]), both(&[])];
+    before.timeouts.udp = Duration::from_secs(1);
+    after.timeouts = before.timeouts.clone();
+    for mut tier in [with_a_client(&before), Tier::successor(&before)] {
+        tier.follow(&[&before, &after]);
+        tier.wait(Duration::from_secs(100));
+        tier.expire();
+        tier.answers(Tenants, &udp(HOST, CLIENT), Discard::NoFlow);
+        tier.wait(Duration::from_secs(30));
+        tier.maps(&udp(HOST, CLIENT));
+    }
+}
