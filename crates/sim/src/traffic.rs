@@ -51,6 +51,8 @@ pub struct Flow {
     /// The server or the VIP.
     pub target: SocketAddrV4,
     pub slot: SlotId,
+    /// Whether its packets are DNS messages.
+    is_dns: bool,
 }
 
 /// Flows without a handshake that have one timeout.
@@ -59,6 +61,8 @@ pub enum Class {
     Udp,
     Query,
     Echo,
+    /// Other UDP to the port of DNS, as of a VPN. Either end sends when it likes.
+    AtDnsPort,
 }
 
 /// A packet on its way to a switch. Its payload begins with its stamp.
@@ -199,7 +203,7 @@ impl Traffic {
     fn open_any(&mut self, slot: SlotId) {
         let (nat, tcp) = (self.dice.percent(60), self.dice.percent(50));
         let flow = if !tcp && self.wider.contains(&Wider::Queries) && self.dice.percent(60) {
-            let class = self.dice.pick(&[Class::Query, Class::Query, Class::Echo]);
+            let class = self.dice.pick(&[Class::AtDnsPort, Class::AtDnsPort, Class::Echo]);
             self.ask(slot, class)
         } else if let Some(old) = self.reusable(slot).filter(|_| tcp) {
             self.reuse(old)
@@ -239,10 +243,10 @@ impl Traffic {
         let server = self.dice.pick(&[*POPULAR.ip(), *POPULAR.ip(), own]);
         let port = match class {
             Class::Udp => POPULAR.port(),
-            Class::Query => DNS_PORT,
+            Class::Query | Class::AtDnsPort => DNS_PORT,
             Class::Echo => ECHO_PORT,
         };
-        self.open_to(SocketAddrV4::new(server, port), slot, false)
+        self.open_to(SocketAddrV4::new(server, port), slot, false, class == Class::Query)
     }
 
     pub fn stir_anywhere(&mut self) {
@@ -342,10 +346,10 @@ impl Traffic {
         let own = SocketAddrV4::new((SERVERS + number as u32).into(), 443);
         let server =
             if (self.lopsided || self.has_twins) && number.is_multiple_of(3) { POPULAR } else { own };
-        self.open_to(if nat { server } else { VIP }, slot, tcp)
+        self.open_to(if nat { server } else { VIP }, slot, tcp, false)
     }
 
-    fn open_to(&mut self, target: SocketAddrV4, slot: SlotId, tcp: bool) -> usize {
+    fn open_to(&mut self, target: SocketAddrV4, slot: SlotId, tcp: bool, is_dns: bool) -> usize {
         let (number, nat) = (self.connections.len(), target != VIP);
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
         let has_twin = self.has_twins && target.ip() == POPULAR.ip();
@@ -372,6 +376,7 @@ impl Traffic {
             client: host(if nat { TENANTS } else { CLIENTS }, port),
             target,
             slot,
+            is_dns,
         };
         let mut probe = Vec::new();
         let lands = |flow: &Flow| {
@@ -478,7 +483,7 @@ impl Traffic {
         let sent = Sent { stamp: self.sent.len() as u32, flow, from, flags, switch };
         let mut payload = vec![0; bytes];
         payload[..STAMP_BYTES].copy_from_slice(&sent.stamp.to_be_bytes());
-        if !flow.tcp && flow.class() == Class::Query {
+        if flow.is_dns {
             payload.splice(..0, dns_message(flow.number as u16, from == SERVER));
         }
         let [source, destination] = self.on_the_wire(&flow, [source, destination]);
@@ -640,13 +645,14 @@ impl Sent {
 }
 
 impl Class {
-    pub const ALL: [Self; 3] = [Self::Udp, Self::Query, Self::Echo];
+    pub const ALL: [Self; 4] = [Self::Udp, Self::Query, Self::Echo, Self::AtDnsPort];
 
     pub fn timeout(self, timeouts: Connectionless) -> Duration {
         match self {
             Self::Udp => timeouts.udp,
             Self::Query => timeouts.dns_ntp,
             Self::Echo => timeouts.icmp,
+            Self::AtDnsPort => timeouts.udp.max(timeouts.dns_ntp),
         }
     }
 }
@@ -660,7 +666,8 @@ impl Flow {
     /// Says nothing of TCP.
     pub fn class(&self) -> Class {
         match self.target.port() {
-            DNS_PORT => Class::Query,
+            DNS_PORT if self.is_dns => Class::Query,
+            DNS_PORT => Class::AtDnsPort,
             ECHO_PORT => Class::Echo,
             _ => Class::Udp,
         }

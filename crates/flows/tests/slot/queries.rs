@@ -343,3 +343,18 @@ fn a_server_that_streams_after_a_lookup_has_ended_reaches_no_later_client() {
         }
     }
 }
+
+// Known issue: journal/bugs/dns-socket-remapped.md
+#[test]
+#[should_panic(expected = "it was remapped")]
+fn a_socket_that_has_made_many_lookups_is_not_remapped_by_a_failover() {
+    let (mut tier, mut successor) = (Tier::new(&with_defaults(1)), Tier::successor(&with_defaults(1)));
+    let port = tier.maps(&udp(TENANT, RESOLVER));
+    for _ in 0..3 {
+        tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
+        tier.maps(&udp(TENANT, RESOLVER));
+    }
+    successor.wait(SECOND * 6);
+    let (verdict, out) = successor.send(Tenants, &udp(TENANT, RESOLVER));
+    assert!(verdict != Verdict::Forward(Outside) || Seen::read(&out).source == port, "it was remapped");
+}
