@@ -8,14 +8,17 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::config::Connectionless;
+use crate::config::{Connectionless, VipEdit, VipName};
 use crate::log::{Abort, Move};
 use crate::problems::Problem;
+use crate::selector::Selector;
 use crate::survey::{Answer, Query};
 use crate::table::Version;
 use crate::tenant::{TenantEdit, TenantStatus};
 use crate::view::{Overview, SlotMap};
-use crate::{Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, Side, SwitchId, WorkerId};
+use crate::{
+    Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, Side, SlotId, SwitchId, WorkerId,
+};
 
 /// Operations are numbered from 1.
 pub type OperationId = u64;
@@ -78,11 +81,46 @@ pub enum Request {
         terms: ChangeTerms,
         key: Option<String>,
     },
+    /// Adds or changes one VIP.
+    EditVip {
+        name: Box<VipName>,
+        edit: Box<VipEdit>,
+        /// The open flows that it would end, one line for each port. Each try looks for them afresh.
+        #[serde(skip)]
+        harms: Vec<String>,
+        terms: ChangeTerms,
+        key: Option<String>,
+    },
+    /// Removes these backends of a VIP or, if there are none, the VIP. Their flows end.
+    RemoveVip {
+        name: VipName,
+        backends: Vec<SocketAddr>,
+        /// Whether the name may fit two VIPs, or none.
+        all: bool,
+        author: Option<String>,
+        key: Option<String>,
+    },
+    /// Notes the `outcome` of a kill. With None it only asks whether one was noted under this key.
+    Kill {
+        select: Box<Selector>,
+        slots: Option<BTreeSet<SlotId>>,
+        #[serde(skip)]
+        outcome: Option<Killed>,
+        key: Option<String>,
+    },
     /// Takes a switch out of the table, on the operator's word that it is not running. Answers with the status.
     Forget {
         switch: SwitchId,
         key: Option<String>,
     },
+}
+
+/// What a request to end flows came to.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Killed {
+    pub flows: u64,
+    /// Whether it reached every slot that it was for.
+    pub is_complete: bool,
 }
 
 /// The conditions on which a configuration is replaced, and who asks for that.
@@ -111,6 +149,9 @@ impl Request {
             | Self::Finalize { key, .. }
             | Self::Configure { key, .. }
             | Self::SetTenant { key, .. }
+            | Self::EditVip { key, .. }
+            | Self::RemoveVip { key, .. }
+            | Self::Kill { key, .. }
             | Self::Forget { key, .. } => key.as_deref(),
             Self::DryRun(_)
             | Self::Operation(_)
@@ -140,6 +181,10 @@ pub enum Response {
     Overview(Box<Overview>),
     Answer(Answer),
     Config(Box<Config>),
+    /// What a request for one VIP has changed, if anything. Only the first answer has the lines: the log does not keep them.
+    Differences(Option<Vec<String>>),
+    /// None if no kill has had that key.
+    Killed(Option<Killed>),
     /// Nothing was changed, for this reason.
     Rejected(String),
     /// Ask the leader, or ask again soon. A change that was asked for may or may not be in the log.

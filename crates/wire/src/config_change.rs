@@ -86,12 +86,7 @@ impl Config {
 
     /// Refuses a change that has any [harms](Self::harms).
     pub fn check_harmless(&self, old: &Self, most_flows: u64) -> Result<(), String> {
-        let harms = self.harms(old, most_flows);
-        if harms.is_empty() {
-            return Ok(());
-        }
-        let remedy = "If that is what you mean, give --force, or \"force\": true in the API";
-        Err(format!("this change would drop live traffic:{}\n{remedy}", indented(harms.iter())))
+        refuse_harms(&self.harms(old, most_flows))
     }
 
     /// The file's keys, but for the secret and the tenants, which are too many to compare in this form.
@@ -114,6 +109,15 @@ impl ConfigChange {
             indented(lines.into_iter())
         )
     }
+}
+
+/// Refuses a change that would do these harms, if there are any.
+pub fn refuse_harms(harms: &[String]) -> Result<(), String> {
+    if harms.is_empty() {
+        return Ok(());
+    }
+    let remedy = "If that is what you mean, give --force, or `force` in the API";
+    Err(format!("this change would drop live traffic:{}\n{remedy}", indented(harms.iter())))
 }
 
 fn indented<'a>(lines: impl ExactSizeIterator<Item = &'a String>) -> String {

@@ -197,6 +197,8 @@ pub enum Record {
         configured: Version,
         remains: Option<crate::holding::Remains>,
     },
+    /// It takes effect at once, even while another change waits for [`Record::Spread`]. Since format 8.
+    VipRemoved(crate::config::VipRemoval),
 }
 
 impl Record {
@@ -289,6 +291,8 @@ pub enum Verdict {
     /// Things were already as it asked.
     Needless,
     Refused(String),
+    /// Since format 8.
+    Killed(crate::api::Killed),
 }
 
 /// The records of one commit.

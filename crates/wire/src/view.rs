@@ -64,3 +64,10 @@ pub struct MoveSummary {
     /// Zero if the log does not know.
     pub held_us: u32,
 }
+
+impl SlotMap {
+    /// The slots that have a living owner. No other has a flow.
+    pub fn served(&self) -> std::collections::BTreeSet<crate::SlotId> {
+        (0..).map(crate::SlotId).zip(&self.slots).filter_map(|(slot, it)| it.owner.and(Some(slot))).collect()
+    }
+}

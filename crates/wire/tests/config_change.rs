@@ -138,3 +138,18 @@ fn a_duration_that_overflows_is_an_error() {
         assert_eq!(udp(text), Some(150_000), "{text}");
     }
 }
+
+#[test]
+fn a_limit_that_no_file_could_hold_is_refused() {
+    let (old, mut new) = (with_backends(&[]), with_backends(&[]));
+    new.vips[0].max_flows = Some(u64::MAX);
+    assert_eq!(new.validate_change(&old).unwrap_err().field, "vips[0].max_flows");
+}
+
+#[test]
+fn so_is_an_overflowing_duration_in_any_table() {
+    for key in ["timing.lease", "timing.linger", "autoscale.shrink_after"] {
+        let read = toml::from_str::<ConfigFile>(&format!("{key} = '18446744073709551615s 1000ms'"));
+        assert!(read.unwrap_err().to_string().contains("too large"), "{key}");
+    }
+}

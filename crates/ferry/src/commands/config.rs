@@ -10,12 +10,10 @@ use anyhow::{Result, bail, ensure};
 use ferry_node::api::{Client, Error};
 use ferry_node::config_file::{self, LAST_LINE, Replacement};
 use ferry_wire::api::ConfigChange;
-use ferry_wire::config::{Backend, Vip, VipName};
-use ferry_wire::selector::Selector;
-use ferry_wire::survey::Wanted;
+use ferry_wire::config::{Backend, Vip, VipId, VipName, VipProtocol};
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
-use super::flow;
+use super::vip::end_flows_in_format_7;
 use crate::print::{self, Format};
 use crate::target::Target;
 
@@ -118,24 +116,20 @@ pub fn run(args: Args) -> Result<ExitCode> {
             }
         }
         args.edit.clone().map(|edit| edit.apply(&mut config)).transpose()?;
-        for &address in config.vips_in_pool().difference(&old.vips_in_pool()).filter(|_| !args.force) {
-            let fix = format!(
-                "a tenant's flow has {address}, and would be ended; try again later, or give --force"
-            );
-            ensure!(
-                client.find(Wanted { address, remote: None })?.flows.is_empty(),
-                ConfigError::new("vip", fix)
-            );
-        }
         config.validate_change(old)?;
+        if !args.force {
+            config.ports_taken_since(old).iter().try_for_each(|port| client.check_unused(port))?;
+        }
         Ok(config)
     };
 
     let applies = (args.edit.is_some() || file.is_some()) && !args.dry_run && !args.diff;
-    let (old, config) = match applies {
-        true => client.edit_config(change)?,
-        false => client.config().map_err(Into::into).and_then(|old| change(&old).map(|new| (old, new)))?,
-    };
+    let preview = || client.config().map_err(Into::into).and_then(|old| change(&old).map(|new| (old, new)));
+    let removed = args.edit.as_ref().and_then(Edit::removed).filter(|_| applies);
+    let (old, config) = if applies && removed.is_none() { client.edit_config(change) } else { preview() }?;
+    if let Some((address, backends)) = removed {
+        client.remove_vip(VipName { address, protocol: None }, backends, true)?;
+    }
     let differences = config.differences(&old);
     if args.diff {
         args.format
@@ -153,7 +147,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     if applies {
         wait_until_in_force(&client, args.wait)?;
-        if let Some(failure) = flow::end_removed(&client, args.edit.iter().flat_map(Edit::removed))? {
+        if let Some((address, backends)) = removed
+            && let Some(failure) =
+                end_flows_in_format_7(&client, VipId { address, protocol: VipProtocol::Both }, backends)?
+        {
             return Ok(failure);
         }
     }
@@ -229,16 +226,12 @@ impl Edit {
         Ok(())
     }
 
-    /// The flows that are to end once the change is in force.
-    fn removed(&self) -> Vec<Selector> {
-        let of =
-            |vip: SocketAddr, backend| Selector { vip: Some(vip.into()), backend, ..Selector::default() };
+    /// The VIP and the backends whose flows are to end. No backends stand for all.
+    fn removed(&self) -> Option<(SocketAddr, &[SocketAddr])> {
         match self {
-            Self::RemoveBackend { vip, backends } => {
-                backends.iter().map(|&it| of(*vip, Some(it.into()))).collect()
-            }
-            Self::RemoveVip { vip } => vec![of(*vip, None)],
-            _ => Vec::new(),
+            Self::RemoveBackend { vip, backends } => Some((*vip, backends)),
+            Self::RemoveVip { vip } => Some((*vip, &[])),
+            _ => None,
         }
     }
 }

@@ -3,17 +3,21 @@
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::process::ExitCode;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
 use ferry_node::api::{Client, Method};
 use ferry_wire::ConfigError;
 use ferry_wire::config::{
-    Affinity, Backend, BackendState, HealthCheck, Vip, VipName, VipProtocol, VipStatus,
+    Affinity, Backend, BackendState, HealthCheck, Vip, VipId, VipName, VipProtocol, VipStatus,
 };
+use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::removal::ended_protocols;
+use ferry_wire::selector::Selector;
 use serde_json::{Value, json};
 
 use super::config::wait_until_in_force;
+use super::flow;
 use crate::print::Format;
 use crate::target::Target;
 
@@ -23,6 +27,9 @@ const LONGEST_DRAIN: Duration = Duration::from_hours(365 * 24);
 pub struct Args {
     #[command(subcommand)]
     action: Action,
+    /// Make the change even if it ends a translated flow that has the VIP's port or a backend's.
+    #[arg(long, global = true)]
+    force: bool,
     /// How long to wait until a change is in force everywhere. It goes on spreading after that.
     #[arg(long, global = true, default_value = "60s", value_parser = ferry_wire::duration::parse)]
     wait: Duration,
@@ -49,9 +56,6 @@ enum Action {
         tenant: Option<String>,
         #[command(flatten)]
         settings: Settings,
-        /// Take a port of the NAT pool even if that ends the flow which has it.
-        #[arg(long)]
-        force: bool,
     },
     /// Change a VIP's settings. Open connections are not affected.
     Set {
@@ -123,13 +127,14 @@ impl Settings {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let client = args.target.client()?;
-    let differences = match args.action {
+    let client = args.target.client()?.with_force(args.force);
+    let mut removed = None;
+    let change = match args.action {
         Action::List => return args.format.print(&client.vips()?, |out, vips| print(out, vips)),
         Action::Show { vip } => {
             return args.format.print(&client.vip(vip)?, |out, vip| print(out, std::slice::from_ref(vip)));
         }
-        Action::Add { vip: name, backends, tenant, settings, force } => {
+        Action::Add { vip: name, backends, tenant, settings } => {
             let vip = Vip {
                 protocol: name.protocol.unwrap_or_default(),
                 tenant,
@@ -139,63 +144,89 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 health: settings.health(),
                 ..Vip::new(name.address, backends.into_iter().map(|it| Backend::new(it, 1)).collect())
             };
-            client.add_vip(name, &vip, force)?
+            client.add_vip(name, &vip)?
         }
         Action::Set { vip, protocol, settings, no_health_check, no_max_flows } => {
             let sets_health = no_health_check || settings.health_check || settings.health().is_some();
+            // `--health-check` asks for a plain check. Otherwise the part of the present one that is not given stays.
+            let health = match settings.health() {
+                Some(HealthCheck { port, http }) if settings.health_check => {
+                    json!({ "port": port, "http": http })
+                }
+                given => json!(given),
+            };
             let keys = [
                 ("protocol", json!(protocol), protocol.is_some()),
                 ("affinity", json!(settings.affinity), settings.affinity.is_some()),
                 ("max_flows", json!(settings.max_flows), settings.max_flows.is_some() || no_max_flows),
                 ("health_check", json!(settings.health_check), sets_health),
-                ("health", json!(settings.health()), sets_health),
+                ("health", health, sets_health),
             ];
             let given =
                 keys.into_iter().filter_map(|(key, value, is_given)| is_given.then_some((key, value)));
-            client.change_vip(Method::PATCH, vip, None, Some(&Value::from_iter(given)))?
+            client.change_vip(Method::PATCH, vip, &[], &Value::from_iter(given))?
         }
         Action::Remove { vip } => {
-            client.vip(vip)?;
-            client.change_vip(Method::DELETE, vip, None, None)?
+            removed = Some(client.vip(vip)?.config.id());
+            client.remove_vip(vip, &[], false)?
         }
         Action::AddBackend { of, weight } => {
-            of.change(&client, Method::PUT, Some(json!({ "weight": weight })))?
+            client.change_vip(Method::PUT, of.vip, &of.backends, &json!({ "weight": weight }))?
         }
         Action::Drain { of, timeout } => {
             ensure!(
                 timeout <= Some(LONGEST_DRAIN),
                 ConfigError::new("--timeout", "give a year at most, or leave it out")
             );
-            let until =
-                timeout.map(|it| humantime::format_rfc3339_millis(SystemTime::now() + it).to_string());
-            of.change(
-                &client,
-                Method::PATCH,
-                Some(json!({ "state": BackendState::Draining, "drain_until": until })),
-            )?
+            // The leader's clock ends the drain, and this host's may differ.
+            let now = UNIX_EPOCH + Duration::from_micros(client.status()?.unix_us);
+            let until = timeout.map(|it| humantime::format_rfc3339_millis(now + it).to_string());
+            let keys = json!({ "state": BackendState::Draining, "drain_until": until });
+            client.change_vip(Method::PATCH, of.vip, &of.backends, &keys)?
         }
-        Action::RemoveBackend(of) => of.change(&client, Method::DELETE, None)?,
+        Action::RemoveBackend(Backends { vip, backends }) => {
+            // The API takes a backend that is not listed, but here it is more likely mistyped.
+            let listed = client.vip(vip)?.backends;
+            for address in &backends {
+                let fix = format!("{vip} has no {address}; `ferry vip show {vip}` lists them");
+                ensure!(listed.iter().any(|it| it.address == *address), ConfigError::new("backends", fix));
+            }
+            client.remove_vip(vip, &backends, false)?
+        }
     };
-    differences.iter().for_each(|line| eprintln!("{line}"));
+    change.differences.iter().for_each(|line| eprintln!("{line}"));
     wait_until_in_force(&client, args.wait)?;
-    args.format.print(&differences, |out, differences| match differences.is_empty() {
-        true => writeln!(out, "Nothing needed to change."),
-        false => writeln!(out, "The change is in force everywhere."),
+    if let Some(vip) = removed
+        && let Some(failure) = end_flows_in_format_7(&client, vip, &[])?
+    {
+        return Ok(failure);
+    }
+    args.format.print(&change.differences, |out, differences| {
+        match change.changed || !differences.is_empty() {
+            true => writeln!(out, "The change is in force everywhere."),
+            false => writeln!(out, "Nothing needed to change."),
+        }
     })
 }
 
-impl Backends {
-    fn change(self, client: &Client, method: Method, body: Option<Value>) -> Result<Vec<String>> {
-        // A mistyped address is found before any backend is changed.
-        let (vip, listed) = (self.vip, client.vip(self.vip)?.backends);
-        for address in self.backends.iter().filter(|_| method != Method::PUT) {
-            let is_listed = listed.iter().any(|backend| backend.address == *address);
-            let fix = format!("{vip} has no {address}; `ferry vip show {vip}` lists them");
-            ensure!(is_listed, ConfigError::new("backends", fix));
-        }
-        let change = |&backend| client.change_vip(method.clone(), vip, Some(backend), body.as_ref());
-        Ok(self.backends.iter().map(change).collect::<Result<Vec<_>, _>>()?.concat())
+/// Until an upgrade is finalized, the log can end only the flows of backends that it names. This kills the rest, and gives an
+/// exit code if some may be left.
+pub fn end_flows_in_format_7(
+    client: &Client,
+    vip: VipId,
+    backends: &[SocketAddr],
+) -> Result<Option<ExitCode>> {
+    if client.status()?.format != FIRST_TAGGED {
+        return Ok(None);
     }
+    let protocol = match ended_protocols(&client.config()?, vip).each() {
+        &[only] => Some(only),
+        _ => None,
+    };
+    let select =
+        |backend| Selector { vip: Some(vip.address.into()), backend, protocol, ..Selector::default() };
+    let named = backends.iter().map(|&backend| Some(backend.into()));
+    flow::end_removed(client, named.chain(backends.is_empty().then_some(None)).map(select))
 }
 
 fn print(out: &mut dyn Write, vips: &[VipStatus]) -> io::Result<()> {

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
-use ferry_wire::config::Connectionless;
-use ferry_wire::config_change::STALE;
+use ferry_wire::config::{Connectionless, TakenPort};
+use ferry_wire::config_change::{STALE, refuse_harms};
 use ferry_wire::format::Upgrade;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Purpose, Survey, Wanted};
@@ -58,7 +58,7 @@ pub struct Client {
     /// Where to look for a newer one.
     token_source: Option<(PathBuf, Token)>,
     timeout: Duration,
-    force: bool,
+    pub(super) force: bool,
     runtime: Arc<Runtime>,
 }
 
@@ -181,6 +181,21 @@ impl Client {
         self.survey(Purpose::Find(wanted), |slots| {
             self.call(Method::POST, "/v1/flows", Some(&Search { wanted, slots }))
         })
+    }
+
+    /// Fails if a flow has this port, or may have it in a slot that cannot be searched.
+    pub fn check_unused(&self, port: &TakenPort) -> Result<(), Error> {
+        let wanted = Wanted { address: port.address, remote: None };
+        let found = self.survey(Purpose::Find(wanted), |slots| {
+            let served = self.slots()?.served();
+            let slots = slots.map(|slots| &slots & &served).or(Some(served));
+            self.call(Method::POST, "/v1/flows", Some(&Search { wanted, slots }))
+        })?;
+        let doubt = || format!("vips: not every slot could be searched for a flow that has {}", port.address);
+        let harm = port
+            .harm(found.flows.iter().map(|it| &it.flow))
+            .or_else(|| (!found.unseen.is_empty()).then(doubt));
+        refuse_harms(harm.as_slice()).map_err(Error::Rejected)
     }
 
     /// Counts the selected flows, and describes up to `limit` of them.

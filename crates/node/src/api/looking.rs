@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use axum::http::StatusCode;
+use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Extension, Json, Router};
 use ferry_wire::SlotId;
@@ -16,9 +16,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::{OpenApi, ToSchema};
 
 use super::failure::{Failure, NotLeading};
-use super::routes::{Answer, Body, ask};
+use super::routes::{Answer, Body, Keyed, ask, key};
 use super::server::Asker;
-use super::survey::survey;
+use super::survey::{kill_once, survey};
 
 /// The addresses of all the coordinators' APIs.
 #[derive(Clone)]
@@ -122,16 +122,16 @@ async fn list_flows(asker: Asker, listing: Body<Listing>) -> Answer<Survey> {
 
 /// End open flows by host, port, VIP or backend. Both ends of each get a reset or an ICMP error.
 #[utoipa::path(
-    post, path = "/v1/flows/kill", request_body = Kill,
-    responses((status = 200, body = Survey, description = "It is complete only if no slot is `unseen`. Ask again for those")),
+    post, path = "/v1/flows/kill", request_body = Kill, params(Keyed),
+    responses((status = 200, body = Survey, description = "It is complete only if no slot is `unseen`. Ask again for those, with a new key")),
 )]
-async fn kill_flows(asker: Asker, kill: Body<Kill>) -> Answer<Survey> {
+async fn kill_flows(asker: Asker, headers: HeaderMap, kill: Body<Kill>) -> Answer<Survey> {
     let Json(Kill { select, slots }) = kill?;
     if !select.is_specific() {
         let error = "select: this would end every flow; give a host, a port, a VIP or a backend";
         return Err(Failure::new(StatusCode::BAD_REQUEST, error));
     }
-    survey(&asker, Purpose::Kill(select), slots).await.map(Json)
+    kill_once(&asker, select, slots, key(&headers)?).await.map(Json)
 }
 
 /// Check that each slot has one owner, and each public port one flow.

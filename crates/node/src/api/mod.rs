@@ -8,6 +8,7 @@ mod failure;
 mod keys;
 mod looking;
 mod page;
+mod port_search;
 mod relay;
 pub mod roll;
 mod routes;

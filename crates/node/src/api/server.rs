@@ -49,6 +49,7 @@ pub struct Asker {
     deliver: Arc<dyn Fn(Question) + Send + Sync>,
     shown: Token,
     turns: Arc<[Mutex<()>; 2]>,
+    pub(super) port_searches: Arc<super::port_search::Unfinished>,
 }
 
 /// Each handler asks in the name of its caller, whose token [`auth::check`] has noted.
@@ -92,7 +93,12 @@ impl Server {
             Endpoint::trusting(address, move || Ok(keys.current().log.roots.clone()))
         });
         let endpoints: Arc<[_]> = endpoints.collect::<Result<_>>()?;
-        let asker = Asker { deliver: Arc::new(deliver), shown: Token::Viewer, turns: Arc::default() };
+        let asker = Asker {
+            deliver: Arc::new(deliver),
+            shown: Token::Viewer,
+            turns: Arc::default(),
+            port_searches: Arc::default(),
+        };
         let router = routes::router(asker)
             .route_layer(Extension(Coordinators(coordinators.into())))
             .route_layer(Extension(endpoints.clone()))

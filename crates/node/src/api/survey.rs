@@ -9,15 +9,19 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use ferry_wire::api::{Request, Response};
+use axum::http::StatusCode;
+use ferry_wire::api::{Killed, Request, Response};
+use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Answer, Conflict, FoundFlow, Purpose, Query, Sight, Survey};
 use ferry_wire::table::Version;
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Owner, SlotId};
+use tokio::sync::MutexGuard;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
-use super::failure::Failure;
+use super::failure::{Failure, NotLeading};
+use super::routes::ask;
 use super::server::Asker;
 
 /// After this a survey says what is left. With its last queries, it stays within a client's patience.
@@ -42,17 +46,72 @@ pub async fn survey(
     purpose: Purpose,
     slots: Option<BTreeSet<SlotId>>,
 ) -> Result<Survey, Failure> {
-    let deadline = Instant::now() + SURVEY_TIME;
-    let turn = timeout_at(deadline, asker.turn().lock()).await;
+    survey_in(&Turn::wait(asker).await, asker, purpose, slots).await
+}
+
+/// Ends the selected flows, unless a request with this key has been answered. Then it gives that answer again, without the
+/// flows' details. If that left any slot unseen, it calls them all unseen.
+///
+/// The key is looked up and noted within the turn. So a second copy of the request cannot pass the first, and a leader that was
+/// frozen in between is past its deadline, and ends nothing.
+pub async fn kill_once(
+    asker: &Asker,
+    select: Selector,
+    slots: Option<BTreeSet<SlotId>>,
+    key: Option<String>,
+) -> Result<Survey, Failure> {
+    let request =
+        |outcome| Request::Kill { select: select.into(), slots: slots.clone(), outcome, key: key.clone() };
+    let turn = Turn::wait(asker).await;
+    if let Some(Killed { flows: matched, is_complete }) = ask!(asker, request(None) => Killed)? {
+        let slots = listed(&asker.slot_map().await?, slots.as_ref());
+        return Ok(match is_complete {
+            true => Survey { matched, slots_seen: slots.len() as u32, ..Survey::default() },
+            false => Survey { matched, unseen: slots, ..Survey::default() },
+        });
+    }
+    let survey = survey_in(&turn, asker, Purpose::Kill(select), slots.clone()).await?;
+    let outcome = Killed { flows: survey.matched, is_complete: survey.unseen.is_empty() };
+    ask!(asker, request(Some(outcome)) => Killed).map(|_| survey)
+}
+
+/// The right to question the workers, until a deadline.
+pub struct Turn<'a> {
+    /// None if other surveys took all the time.
+    guard: Option<MutexGuard<'a, ()>>,
+    deadline: Instant,
+}
+
+impl<'a> Turn<'a> {
+    pub async fn wait(asker: &'a Asker) -> Self {
+        let deadline = Instant::now() + SURVEY_TIME;
+        Self { guard: timeout_at(deadline, asker.turn().lock()).await.ok(), deadline }
+    }
+
+    pub fn is_over(&self) -> bool {
+        Instant::now() >= self.deadline
+    }
+}
+
+fn listed(map: &SlotMap, slots: Option<&BTreeSet<SlotId>>) -> Vec<SlotId> {
+    (0..map.slots.len() as u32).map(SlotId).filter(|slot| slots.is_none_or(|it| it.contains(slot))).collect()
+}
+
+/// A [`survey`] in a turn that has been taken.
+pub async fn survey_in(
+    turn: &Turn<'_>,
+    asker: &Asker,
+    purpose: Purpose,
+    slots: Option<BTreeSet<SlotId>>,
+) -> Result<Survey, Failure> {
     let before = asker.slot_map().await?;
-    let asked = |slot: &SlotId| slots.as_ref().is_none_or(|slots| slots.contains(slot));
-    let slots: Vec<_> = (0..before.slots.len() as u32).map(SlotId).filter(asked).collect();
-    if turn.is_err() {
+    let slots = listed(&before, slots.as_ref());
+    if turn.guard.is_none() {
         return Ok(Survey { unseen: slots, ..Survey::default() });
     }
 
     let claims = gather_claims(asker, &before.workers).await;
-    let mut walks = walk_all(asker, &before, &slots, purpose, deadline).await;
+    let mut walks = walk_all(asker, &before, &slots, purpose, turn.deadline).await;
     let after = asker.slot_map().await?;
 
     let silent =

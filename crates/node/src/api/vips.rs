@@ -1,41 +1,40 @@
-//! VIPs and their backends as resources. Each request changes only what it names, so concurrent ones all succeed.
+//! VIPs and their backends as resources. Each request is decided once, and changes only what it names.
 
 use std::net::SocketAddr;
 
-use axum::extract::rejection::{PathRejection, QueryRejection};
-use axum::extract::{Path, Query};
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::routing::{get, put};
 use axum::{Json, Router};
+use ferry_wire::ConfigError;
 use ferry_wire::api::{ChangeTerms, Request, Response};
-use ferry_wire::config::{Backend, Vip, VipName, VipStatus};
-use ferry_wire::config_change::STALE;
-use ferry_wire::survey::{Purpose, Wanted};
-use ferry_wire::{Config, ConfigError};
+use ferry_wire::config::{Backend, Patch, Vip, VipEdit, VipName, VipStatus, apply_patch};
 use reqwest::{Method, Url};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value};
+use serde_json::Value;
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::client::{Client, Error, author};
 use super::failure::{Failure, NotLeading};
-use super::routes::{Answer, Body, ask, printable};
+use super::port_search;
+use super::routes::{Answer, Body, Keyed, ask, key, printable};
 use super::server::Asker;
-use super::survey;
 
 type VipPath = Result<Path<String>, PathRejection>;
-type BackendPath = Result<Path<(String, SocketAddr)>, PathRejection>;
-type Options = Result<Query<VipOptions>, QueryRejection>;
+type BackendPath = Result<Path<(String, String)>, PathRejection>;
 
 #[derive(Default, Serialize, Deserialize, IntoParams)]
 #[serde(default)]
 #[into_params(parameter_in = Query)]
 pub struct VipOptions {
-    /// Take a port out of the NAT pool even if that ends a flow. Without it, that gets 409.
+    /// Make the change even if it ends a translated flow, or leaves the VIP with no backend that serves. Without it, that gets 409.
     pub force: bool,
     /// Only add. If the VIP is there with other settings, that gets 409.
     pub create: bool,
+    /// Have a DELETE apply to every VIP at this address, even to one that has left the configuration.
+    pub all: bool,
     /// For the history.
     #[param(nullable = false)]
     pub author: Option<String>,
@@ -44,7 +43,10 @@ pub struct VipOptions {
 /// What a request has changed.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct VipChange {
-    /// As `ferry config --diff` prints them.
+    /// Whether there was anything to do.
+    #[serde(default)]
+    pub changed: bool,
+    /// As `ferry config --diff` prints them. A request that comes again with its key gets none.
     pub differences: Vec<String>,
     /// If not, the log has the change, and the status shows which nodes are awaited.
     pub in_force: bool,
@@ -86,257 +88,176 @@ async fn list_vips(asker: Asker) -> Answer<Vec<VipStatus>> {
 )]
 async fn show_vip(asker: Asker, vip: VipPath) -> Answer<VipStatus> {
     let (name, mut vips) = (name(&vip?)?, ask!(asker, Request::Vips => Vips)?);
-    let position = name.position(vips.iter().map(|vip| vip.config.id())).map_err(conflict)?;
+    let position = name
+        .position(vips.iter().map(|vip| vip.config.id()))
+        .map_err(|error| Failure::new(StatusCode::CONFLICT, error))?;
     Ok(Json(vips.swap_remove(position)))
 }
 
 /// Add a VIP, or replace it. Backends that it no longer lists drain.
 #[utoipa::path(
-    put, path = "/v1/vips/{vip}", params(("vip" = String, Path), VipOptions), request_body = Vip,
+    put, path = "/v1/vips/{vip}", params(("vip" = String, Path), VipOptions, Keyed), request_body = Vip,
     responses((status = 200, body = VipChange, description = "The log has it")),
 )]
-async fn put_vip(asker: Asker, vip: VipPath, options: Options, body: Body<Vip>) -> Answer<VipChange> {
-    let (name, options, Json(vip)) = (name(&vip?)?, read(options)?, body?);
+async fn put_vip(editor: Editor, vip: VipPath, body: Body<Vip>) -> Answer<VipChange> {
+    let (name, Json(vip)) = (name(&vip?)?, body?);
     if name.find([vip.id()])?.is_none() {
         return Err(ConfigError::new("address", format!("the body is for {}; put it there", vip.id())).into());
     }
-    if !options.force {
-        refuse_if_port_is_in_use(&asker, vip.address).await?;
-    }
-    change(&asker, &options, |config| {
-        let vip = config.place_vip(vip.clone());
-        match config.vips.iter_mut().find(|known| known.id() == vip.id()) {
-            Some(known) if options.create && *known != vip => {
-                return Err(ConfigError::new(
-                    "vip",
-                    format!("{name} exists; change it with `ferry vip set`"),
-                ));
-            }
-            Some(known) => *known = vip,
-            None => config.vips.push(vip),
-        }
-        Ok(())
-    })
-    .await
+    let only_new = editor.options.create;
+    editor.edit(name, VipEdit::Put { vip, only_new }).await
 }
 
 /// Change some keys of a VIP. A key that is null goes back to its default.
 #[utoipa::path(
-    patch, path = "/v1/vips/{vip}", params(("vip" = String, Path), VipOptions), request_body = Object,
+    patch, path = "/v1/vips/{vip}", params(("vip" = String, Path), VipOptions, Keyed), request_body = Object,
     responses((status = 200, body = VipChange, description = "The log has it")),
 )]
-async fn patch_vip(
-    asker: Asker,
-    vip: VipPath,
-    options: Options,
-    keys: Body<Map<String, Value>>,
-) -> Answer<VipChange> {
-    let (name, Json(keys)) = (name(&vip?)?, keys?);
-    change(&asker, &read(options)?, |config| set_keys(named(config, name)?, &keys)).await
+async fn patch_vip(editor: Editor, vip: VipPath, patch: Body<Patch>) -> Answer<VipChange> {
+    editor.edit(name(&vip?)?, VipEdit::Patch(patch?.0)).await
 }
 
-/// Remove a VIP, if it is there, and end the connections of all the backends that it lists.
+/// Remove a VIP, if it is there, and end its connections.
 #[utoipa::path(
-    delete, path = "/v1/vips/{vip}", params(("vip" = String, Path), VipOptions),
+    delete, path = "/v1/vips/{vip}", params(("vip" = String, Path), VipOptions, Keyed),
     responses((status = 200, body = VipChange, description = "The log has it")),
 )]
-async fn remove_vip(asker: Asker, vip: VipPath, options: Options) -> Answer<VipChange> {
-    let (name, options) = (name(&vip?)?, read(options)?);
-    make_gone(&asker, &options, name, None).await?;
-    change(&asker, &options, |config| {
-        name.find(config.vips.iter().map(Vip::id))?.map(|position| config.vips.remove(position));
-        Ok(())
-    })
-    .await
+async fn remove_vip(editor: Editor, vip: VipPath) -> Answer<VipChange> {
+    editor.remove(name(&vip?)?, Vec::new()).await
 }
 
-/// Add a backend, or replace it. The body has its keys other than `address`.
+/// Add a backend, or replace it. The body has its keys other than `address`. Commas separate several backends.
 #[utoipa::path(
     put, path = "/v1/vips/{vip}/backends/{backend}", request_body = Object,
-    params(("vip" = String, Path), ("backend" = String, Path), VipOptions),
+    params(("vip" = String, Path), ("backend" = String, Path), VipOptions, Keyed),
     responses((status = 200, body = VipChange, description = "The log has it")),
 )]
-async fn put_backend(
-    asker: Asker,
-    path: BackendPath,
-    options: Options,
-    keys: Body<Map<String, Value>>,
-) -> Answer<VipChange> {
-    let Path((vip, address)) = path?;
-    let (name, mut backend) = (name(&vip)?, Backend::new(address, 1));
-    set_keys(&mut backend, &keys?.0)?;
-    change(&asker, &read(options)?, |config| {
-        let backends = &mut named(config, name)?.backends;
-        match backends.iter_mut().find(|known| known.address == address) {
-            Some(known) => *known = backend,
-            None => backends.push(backend),
-        }
-        Ok(())
-    })
-    .await
+async fn put_backend(editor: Editor, path: BackendPath, patch: Body<Patch>) -> Answer<VipChange> {
+    let ((name, backends), Json(patch)) = (backends(path)?, patch?);
+    apply_patch(&mut Backend::new(backends[0], 1), &patch)?;
+    editor.edit(name, VipEdit::PutBackends(backends, patch)).await
 }
 
 /// Change some keys of a backend. To drain it, set `state` to `draining`, and `drain_until` if it is to have a deadline.
 #[utoipa::path(
     patch, path = "/v1/vips/{vip}/backends/{backend}", request_body = Object,
-    params(("vip" = String, Path), ("backend" = String, Path), VipOptions),
+    params(("vip" = String, Path), ("backend" = String, Path), VipOptions, Keyed),
     responses((status = 200, body = VipChange, description = "The log has it")),
 )]
-async fn patch_backend(
-    asker: Asker,
-    path: BackendPath,
-    options: Options,
-    keys: Body<Map<String, Value>>,
-) -> Answer<VipChange> {
-    let (Path((vip, address)), Json(keys)) = (path?, keys?);
-    let name = name(&vip)?;
-    change(&asker, &read(options)?, |config| {
-        let backend = named(config, name)?.backends.iter_mut().find(|known| known.address == address);
-        let fix = || format!("{name} has no {address}; `ferry vip show {name}` lists its backends");
-        set_keys(backend.ok_or_else(|| ConfigError::new("backend", fix()))?, &keys)
-    })
-    .await
+async fn patch_backend(editor: Editor, path: BackendPath, patch: Body<Patch>) -> Answer<VipChange> {
+    let (name, backends) = backends(path)?;
+    editor.edit(name, VipEdit::PatchBackends(backends, patch?.0)).await
 }
 
 /// Remove a backend, if it is there, and end its connections.
 #[utoipa::path(
     delete, path = "/v1/vips/{vip}/backends/{backend}",
-    params(("vip" = String, Path), ("backend" = String, Path), VipOptions),
+    params(("vip" = String, Path), ("backend" = String, Path), VipOptions, Keyed),
     responses((status = 200, body = VipChange, description = "The log has it")),
 )]
-async fn remove_backend(asker: Asker, path: BackendPath, options: Options) -> Answer<VipChange> {
-    let (Path((vip, address)), options) = (path?, read(options)?);
-    let name = name(&vip)?;
-    make_gone(&asker, &options, name, Some(address)).await?;
-    change(&asker, &options, |config| {
-        named(config, name).map(|vip| vip.backends.retain(|backend| backend.address != address))
-    })
-    .await
+async fn remove_backend(editor: Editor, path: BackendPath) -> Answer<VipChange> {
+    let (name, backends) = backends(path)?;
+    editor.remove(name, backends).await
 }
 
-/// A backend that only left the list would drain. So one backend, or else each, is first made gone.
-async fn make_gone(
-    asker: &Asker,
-    options: &VipOptions,
-    name: VipName,
-    only: Option<SocketAddr>,
-) -> Result<(), Failure> {
-    let edit = |config: &mut Config| {
-        if let Some(position) = name.find(config.vips.iter().map(Vip::id))? {
-            let backends = config.vips[position].backends.iter_mut();
-            backends.filter(|it| only.is_none_or(|only| only == it.address)).for_each(Backend::make_gone);
-        }
-        Ok(())
-    };
-    change(asker, options, edit).await.map(drop)
+/// What every request for a change has besides its path and its body.
+struct Editor {
+    asker: Asker,
+    options: VipOptions,
+    key: Option<String>,
 }
 
-/// Edits the configuration, and starts again if somebody else has changed it meanwhile.
-async fn change(
-    asker: &Asker,
-    options: &VipOptions,
-    edit: impl Fn(&mut Config) -> Result<(), ConfigError>,
-) -> Answer<VipChange> {
-    loop {
+impl FromRequestParts<Asker> for Editor {
+    type Rejection = Failure;
+
+    async fn from_request_parts(head: &mut Parts, asker: &Asker) -> Result<Self, Failure> {
+        let Ok(asker) = Asker::from_request_parts(head, asker).await;
+        let Query(options) = Query::try_from_uri(&head.uri).map_err(|error| malformed(error.body_text()))?;
+        Ok(Self { asker, options, key: key(&head.headers)? })
+    }
+}
+
+impl Editor {
+    async fn edit(self, name: VipName, edit: VipEdit) -> Answer<VipChange> {
+        let Self { asker, options: VipOptions { force, author, .. }, key } = self;
         let old = ask!(asker, Request::Config => Config)?;
-        let mut config = old.clone();
-        edit(&mut config).map_err(conflict)?;
-        let differences = config.differences(&old);
-        // A request names the one thing that it changes, so it cannot do more than was meant, as a file can.
-        let terms = ChangeTerms {
-            revision: Some(old.revision()),
-            force: true,
-            author: options.author.clone().map(printable),
-        };
-        match asker.ask(Request::Configure { config, terms, key: None }).await {
-            Response::Rejected(reason) if reason.starts_with(STALE) => {}
-            Response::Rejected(reason) => return Err(conflict(reason)),
-            Response::NotLeading(leader) => return Err(Failure::NotLeading(NotLeading(leader))),
-            _ => {
-                let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
-                return Ok(Json(VipChange { differences, in_force }));
-            }
-        }
+        let new = edit.applied_to(&old, name).ok().filter(|_| !force);
+        let ports = new.map(|new| new.ports_taken_since(&old)).unwrap_or_default();
+        // It is the leader that refuses, so that the refusal is logged under the request's key.
+        let harms = Vec::from_iter(port_search::harm(&asker, ports, &key).await?);
+        let terms = ChangeTerms { revision: None, force, author: author.map(printable) };
+        change(&asker, Request::EditVip { name: name.into(), edit: edit.into(), harms, terms, key }).await
+    }
+
+    async fn remove(self, name: VipName, backends: Vec<SocketAddr>) -> Answer<VipChange> {
+        let Self { asker, options: VipOptions { all, author, .. }, key } = self;
+        change(&asker, Request::RemoveVip { name, backends, all, author: author.map(printable), key }).await
     }
 }
 
-async fn refuse_if_port_is_in_use(asker: &Asker, address: SocketAddr) -> Result<(), Failure> {
-    let config = ask!(asker, Request::Config => Config)?;
-    if config.public.iter().any(|it| it.address == address.ip())
-        && config.vips.iter().all(|it| it.address != address)
-    {
-        let found = survey::survey(asker, Purpose::Find(Wanted { address, remote: None }), None).await?;
-        if !found.flows.is_empty() {
-            return Err(conflict(format!(
-                "address: a tenant's flow has {address}, and would be ended; try again later, or give --force"
-            )));
-        }
-    }
-    Ok(())
-}
-
-fn set_keys<T: Serialize + DeserializeOwned>(
-    value: &mut T,
-    keys: &Map<String, Value>,
-) -> Result<(), ConfigError> {
-    let Ok(Value::Object(mut all)) = serde_json::to_value(&*value) else { unreachable!("it is a table") };
-    if keys.get("address").is_some_and(|address| *address != all["address"]) {
-        return Err(ConfigError::new("address", "cannot be changed; leave it out"));
-    }
-    all.extend(keys.clone());
-    all.retain(|_, value| !value.is_null());
-    *value =
-        serde_json::from_value(all.into()).map_err(|error| ConfigError::new("body", error.to_string()))?;
-    Ok(())
-}
-
-fn named(config: &mut Config, name: VipName) -> Result<&mut Vip, ConfigError> {
-    name.position(config.vips.iter().map(Vip::id)).map(|position| &mut config.vips[position])
+async fn change(asker: &Asker, request: Request) -> Answer<VipChange> {
+    let differences = ask!(asker, request => Differences)?;
+    let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
+    Ok(Json(VipChange {
+        changed: differences.is_some(),
+        differences: differences.unwrap_or_default(),
+        in_force,
+    }))
 }
 
 fn name(text: &str) -> Result<VipName, Failure> {
-    text.parse().map_err(|error: String| Failure::new(StatusCode::BAD_REQUEST, error))
+    text.parse().map_err(malformed)
 }
 
-fn read(options: Options) -> Result<VipOptions, Failure> {
-    options.map(|query| query.0).map_err(|error| Failure::new(StatusCode::BAD_REQUEST, error.body_text()))
+/// There is at least one.
+fn backends(path: BackendPath) -> Result<(VipName, Vec<SocketAddr>), Failure> {
+    let Path((vip, backends)) = path?;
+    let parse = |text: &str| {
+        text.parse()
+            .map_err(|_| malformed(format!("{text:?} names no backend; write it like 172.16.0.2:8443")))
+    };
+    Ok((name(&vip)?, backends.split(',').map(parse).collect::<Result<_, _>>()?))
 }
 
-fn conflict(reason: impl ToString) -> Failure {
-    Failure::new(StatusCode::CONFLICT, reason.to_string())
+fn malformed(error: String) -> Failure {
+    Failure::new(StatusCode::BAD_REQUEST, error)
 }
 
-/// Those that change something give the differences.
 impl Client {
     pub fn vips(&self) -> Result<Vec<VipStatus>, Error> {
         self.call(Method::GET, "/v1/vips", None::<&Value>)
     }
 
     pub fn vip(&self, name: VipName) -> Result<VipStatus, Error> {
-        self.call(Method::GET, &path(name, None, &[]), None::<&Value>)
+        self.call(Method::GET, &path(name, &[], &[]), None::<&Value>)
     }
 
-    pub fn add_vip(&self, name: VipName, vip: &Vip, force: bool) -> Result<Vec<String>, Error> {
-        let path = path(name, None, &[("create", true), ("force", force)]);
-        self.call::<VipChange>(Method::PUT, &path, Some(vip)).map(|change| change.differences)
+    pub fn add_vip(&self, name: VipName, vip: &Vip) -> Result<VipChange, Error> {
+        self.call(Method::PUT, &path(name, &[], &[("create", true), ("force", self.force)]), Some(vip))
     }
 
-    /// Sends a PUT, PATCH or DELETE for a VIP, or for one of its backends.
+    /// Sends a PUT or a PATCH for these backends or, if there are none, for the VIP.
     pub fn change_vip(
         &self,
         method: Method,
         name: VipName,
-        backend: Option<SocketAddr>,
-        keys: Option<&Value>,
-    ) -> Result<Vec<String>, Error> {
-        self.call::<VipChange>(method, &path(name, backend, &[]), keys).map(|change| change.differences)
+        backends: &[SocketAddr],
+        keys: &Value,
+    ) -> Result<VipChange, Error> {
+        self.call(method, &path(name, backends, &[("force", self.force)]), Some(keys))
+    }
+
+    /// Likewise for a DELETE. With `all` the name may fit two VIPs, or one that has left the configuration.
+    pub fn remove_vip(&self, name: VipName, backends: &[SocketAddr], all: bool) -> Result<VipChange, Error> {
+        self.call(Method::DELETE, &path(name, backends, &[("all", all)]), None::<&Value>)
     }
 }
 
-fn path(name: VipName, backend: Option<SocketAddr>, flags: &[(&str, bool)]) -> String {
+fn path(name: VipName, backends: &[SocketAddr], flags: &[(&str, bool)]) -> String {
     let options =
         flags.iter().map(|&(key, is_set)| (key, is_set.to_string())).chain(author().map(|it| ("author", it)));
     let url = Url::parse_with_params("https://ferry", options).expect("that is a URL");
-    let backend = backend.map(|backend| format!("/backends/{backend}")).unwrap_or_default();
+    let list = Vec::from_iter(backends.iter().map(ToString::to_string)).join(",");
+    let backend = if list.is_empty() { list } else { format!("/backends/{list}") };
     format!("/v1/vips/{}{backend}?{}", name.to_string().replace('/', "%2F"), url.query().unwrap_or_default())
 }

@@ -207,6 +207,9 @@ fn a_tenant_keeps_its_flows_when_its_hosts_get_another_gateway_which_alone_may_t
 
     (moved.routes[0].via, moved.routes[0].mac) = (vec!["127.0.0.8:4789".parse().unwrap()], [8; 6]);
     bench.change([("one", Some(moved.clone()))]);
+    assert_eq!(bench.open(5001, HOST), port, "the old one serves until every switch has the new");
+    bench.tier.log(Record::Spread);
+    bench.change([]);
     assert_eq!((bench.stream(port), bench.open(5001, HOST)), (Some(5001), None));
     bench.change([("one", Some(Tenant { peers: vec![bench.peer.ip().into()], ..moved.clone() }))]);
     assert_eq!(bench.open(5001, HOST), port);

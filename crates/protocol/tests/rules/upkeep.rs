@@ -18,17 +18,17 @@ use crate::tier::*;
 const MAX_FRAME_BYTES: usize = 16 << 20;
 
 /// A leader, with the test in the place of its log and of every node.
-struct Bench {
-    tier: Tier,
-    coordinator: Coordinator,
-    orders: Vec<(NodeId, Order)>,
+pub struct Bench {
+    pub tier: Tier,
+    pub coordinator: Coordinator,
+    pub orders: Vec<(NodeId, Order)>,
     responses: Vec<Response>,
     /// What a reader of the whole log is sent: the last snapshot, and the batches since.
     log_bytes: usize,
 }
 
 impl Bench {
-    fn new(tier: Tier) -> Self {
+    pub fn new(tier: Tier) -> Self {
         let mut coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
         tier.poll(&mut coordinator);
         let snapshot = Some(Snapshot { index: 1, bytes: encode(&tier.cluster) });
@@ -39,7 +39,7 @@ impl Bench {
         bench
     }
 
-    fn commit(&mut self) {
+    pub fn commit(&mut self) {
         loop {
             let out = self.tier.poll(&mut self.coordinator);
             self.responses.extend(out.responses.into_iter().map(|(_, response)| response));
@@ -57,7 +57,7 @@ impl Bench {
         }
     }
 
-    fn ask(&mut self, request: api::Request) -> Response {
+    pub fn ask(&mut self, request: api::Request) -> Response {
         self.coordinator.handle_request(self.tier.now, 0, request);
         while self.responses.is_empty() {
             self.commit();
@@ -66,7 +66,7 @@ impl Bench {
         self.responses.remove(0)
     }
 
-    fn propose(&mut self, config: Config) -> Response {
+    pub fn propose(&mut self, config: Config) -> Response {
         self.ask(api::Request::Configure {
             config: config.into(),
             terms: api::ChangeTerms::forced(),
@@ -74,13 +74,13 @@ impl Bench {
         })
     }
 
-    fn configure(&mut self, config: Config) {
+    pub fn configure(&mut self, config: Config) {
         let answer = self.propose(config);
         assert!(matches!(answer, Response::Config(_)), "{answer:?}");
     }
 
     /// These nodes say that they have the latest table.
-    fn spread_to(&mut self, switches: &[SwitchId], workers: &[WorkerId]) {
+    pub fn spread_to(&mut self, switches: &[SwitchId], workers: &[WorkerId]) {
         let RoutingTable { version, digest, .. } = self.coordinator.cluster().unwrap().table;
         let asked_at = self.tier.now;
         for &worker in workers {
@@ -115,7 +115,7 @@ impl Bench {
         status.awaited
     }
 
-    fn hear(&mut self, node: NodeId, news: News) {
+    pub fn hear(&mut self, node: NodeId, news: News) {
         let report = Report::Member(self.tier.life(node).incarnation, news);
         let message = Message::Report(self.tier.cluster.table.identity, report);
         self.coordinator.handle_message(self.tier.now, node, message);

@@ -2,7 +2,9 @@
 
 mod edit;
 mod former_ports;
+mod name;
 mod service_ports;
+mod taken_ports;
 mod validate;
 mod watch;
 
@@ -15,9 +17,11 @@ use serde::de::IntoDeserializer;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-pub use self::edit::VipName;
+pub use self::edit::{Patch, VipEdit, VipRemoval, apply_patch};
 pub use self::former_ports::{FormerPort, PortRole};
+pub use self::name::VipName;
 pub use self::service_ports::{FIRST_EPHEMERAL_PORT, ServicePort};
+pub use self::taken_ports::TakenPort;
 pub use self::watch::{BackendStatus, CheckOrder, CheckResult, VipNews, VipStatus};
 use crate::Config;
 use crate::format::is_default;

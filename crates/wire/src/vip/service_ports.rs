@@ -112,7 +112,7 @@ fn is_present(backend: &Backend) -> bool {
     backend.state != BackendState::Gone
 }
 
-fn must_be_listed(vip: &Vip, port: SocketAddr) -> bool {
+pub(super) fn must_be_listed(vip: &Vip, port: SocketAddr) -> bool {
     vip.tenant.is_some() || port.port() >= FIRST_EPHEMERAL_PORT
 }
 

@@ -50,6 +50,14 @@ impl Config {
             require(known.contains(&(vip.address, holder)), "vips", fix)?;
         }
         for (index, vip) in self.vips.iter().enumerate() {
+            // TOML has no larger number, so `ferry config` could not print it. A tier that has one can still be changed.
+            let fits = |vip: &Vip| vip.max_flows <= Some(i64::MAX.cast_unsigned());
+            let is_known = || old.vips.iter().any(|it| it.overlaps(vip) && !fits(it));
+            require(
+                fits(vip) || is_known(),
+                format!("vips[{index}].max_flows"),
+                "is too large; for no limit, leave it out",
+            )?;
             let is_kept = old.vips.get(index) == Some(vip)
                 || old.vips.iter().all(|it| !it.overlaps(vip) || it.tenant == vip.tenant);
             require(

@@ -4,6 +4,7 @@ mod addresses;
 mod api;
 mod audit;
 mod browser;
+mod editing;
 mod ending;
 mod flows;
 mod hosts;

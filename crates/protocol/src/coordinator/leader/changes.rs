@@ -5,16 +5,27 @@ use ferry_wire::log::{Record, Verdict};
 use ferry_wire::{NodeId, SwitchId};
 
 use super::admission::begin;
-use super::configure;
 use super::context::LeaderContext;
-use crate::coordinator::state::ClusterState;
+use super::{configure, vip_edits};
+use crate::coordinator::state::{ClusterState, receipts};
 
 /// The records that carry out a change, if it needs any, or else why it is refused.
 type Decision = Result<Vec<Record>, String>;
 
-/// Decides a request for a change, and adds its records to a batch.
-pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Record>) -> Verdict {
-    let cluster = context.cluster;
+/// The log keeps a thousand refusals in every snapshot, and some quote what was asked for.
+const MAX_REASON_BYTES: usize = 4096;
+
+/// Decides a request for a change, and adds its records to a batch. For a VIP it also gives the differences.
+pub fn decide(
+    context: &LeaderContext,
+    request: &Request,
+    records: &mut Vec<Record>,
+) -> (Verdict, Vec<String>) {
+    let (cluster, mut differences) = (context.cluster, Vec::new());
+    let note_differences = |(records, lines)| {
+        differences = lines;
+        records
+    };
     let decision = match request {
         Request::Init { .. } => Err(format!("the log already holds {}", cluster.table.identity)),
         Request::Begin { goal, force, key } => begin(context, goal, *force, key.clone()),
@@ -24,6 +35,15 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
         Request::SetTenant { edit, terms, .. } => {
             edit.applied_to(cluster.config()).and_then(|config| configure::decide(context, &config, terms))
         }
+        Request::EditVip { name, edit, harms, terms, .. } => {
+            vip_edits::edit(context, **name, edit, harms, terms).map(note_differences)
+        }
+        Request::RemoveVip { name, backends, all, author, .. } => {
+            vip_edits::remove(context, *name, backends, *all, author.clone()).map(note_differences)
+        }
+        &Request::Kill { outcome: Some(killed), .. } => {
+            return (receipts::of_kill(killed, cluster.table.format), Vec::new());
+        }
         Request::Forget { switch, .. } => forget(context, *switch),
         _ => unreachable!("what changes nothing has been answered"),
     };
@@ -32,10 +52,10 @@ pub fn decide(context: &LeaderContext, request: &Request, records: &mut Vec<Reco
         Ok([Record::Cancelled]) => Verdict::Operation(cluster.last_operation()),
         Ok([]) => Verdict::Needless,
         Ok(_) => Verdict::Done,
-        Err(reason) => Verdict::Refused(reason.clone()),
+        Err(reason) => Verdict::Refused(reason[..reason.floor_char_boundary(MAX_REASON_BYTES)].into()),
     };
     records.extend(decision.unwrap_or_default());
-    verdict
+    (verdict, differences)
 }
 
 fn cancel(cluster: &ClusterState) -> Decision {

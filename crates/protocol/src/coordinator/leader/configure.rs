@@ -8,6 +8,7 @@ use ferry_wire::{Config, InstanceId};
 
 use super::context::LeaderContext;
 use super::rollout;
+use crate::coordinator::state::ClusterState;
 
 /// The history keeps this many lines of one change, and this many characters of each. It is part of every snapshot.
 const KEPT_LINES: usize = 12;
@@ -15,7 +16,16 @@ const KEPT_CHARACTERS: usize = 200;
 
 /// The records that carry out the change, if it needs any, or else why it is refused.
 pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> Result<Vec<Record>, String> {
-    let LeaderContext { cluster, unix_us, .. } = *context;
+    decide_in(context.cluster, context, config, terms)
+}
+
+/// The same for a change that follows others in its batch, which lead to `cluster`.
+pub fn decide_in(
+    cluster: &ClusterState,
+    context: &LeaderContext,
+    config: &Config,
+    terms: &ChangeTerms,
+) -> Result<Vec<Record>, String> {
     let old = cluster.config();
     // The tier numbers the tenants. Those that do not change become the very ones that it has, which are quick to compare.
     let tenants = config.tenants.changes_since(&old.tenants);
@@ -26,8 +36,7 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
     if config == old {
         return Ok(Vec::new());
     }
-    let replaced = old.revision();
-    if let Some(read) = terms.revision.as_ref().filter(|&read| *read != replaced) {
+    if let Some(read) = terms.revision.as_ref().filter(|&read| *read != old.revision()) {
         return Err(ConfigChange::stale(read, &cluster.history.config_changes));
     }
     cluster.validate_change(config).map_err(|error| error.to_string())?;
@@ -35,15 +44,24 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
     if !terms.force {
         config.check_harmless(old, most_flows(context))?;
     }
-    let differences = abridge(config.differences(old));
-    let change = ConfigChange { unix_us, author: terms.author.clone(), replaced, differences };
     // The tenants come first, so that an address which is added for one of them is never shared.
     let records = [
         (!tenants.is_empty()).then_some(Record::Tenants(tenants)),
         changes_the_rest.then(|| Record::Configured { config: config.without_tenants().into() }),
-        Some(Record::Revised(change)),
+        Some(revised(context, old, config, terms)),
     ];
     Ok(records.into_iter().flatten().collect())
+}
+
+/// The history's entry for a change.
+pub fn revised(context: &LeaderContext, old: &Config, new: &Config, terms: &ChangeTerms) -> Record {
+    let (replaced, differences) = (old.revision(), abridge(new.differences(old)));
+    Record::Revised(ConfigChange {
+        unix_us: context.unix_us,
+        author: terms.author.clone(),
+        replaced,
+        differences,
+    })
 }
 
 fn most_flows(LeaderContext { cluster, detector, .. }: &LeaderContext) -> u64 {

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use ferry_wire::api::{OperationId, Request};
+use ferry_wire::api::{Killed, OperationId, Request};
+use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::{Receipt, Verdict};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -25,7 +26,9 @@ pub struct Receipts {
 impl Receipts {
     pub fn add(&mut self, receipt: Receipt) {
         match receipt.verdict {
-            Verdict::Operation(_) | Verdict::Done => push_bounded(&mut self.changes, receipt, KEPT_CHANGES),
+            Verdict::Operation(_) | Verdict::Done | Verdict::Killed(_) => {
+                push_bounded(&mut self.changes, receipt, KEPT_CHANGES)
+            }
             Verdict::Needless | Verdict::Refused(_) => push_bounded(&mut self.others, receipt, KEPT_OTHERS),
         };
     }
@@ -54,6 +57,23 @@ impl Receipts {
 /// None if the request has no key.
 pub fn receipt(request: &Request, verdict: &Verdict) -> Option<Receipt> {
     Some(Receipt { key: key_digest(request)?, request: digest(request), verdict: verdict.clone() })
+}
+
+/// The verdict on a kill. Format 7 has no room for the number of flows.
+pub fn of_kill(killed: Killed, format: u8) -> Verdict {
+    match format {
+        FIRST_TAGGED if killed.is_complete => Verdict::Done,
+        FIRST_TAGGED => Verdict::Needless,
+        _ => Verdict::Killed(killed),
+    }
+}
+
+/// The reverse of [`of_kill`].
+pub fn killed(verdict: &Verdict) -> Killed {
+    match *verdict {
+        Verdict::Killed(killed) => killed,
+        _ => Killed { flows: 0, is_complete: *verdict == Verdict::Done },
+    }
 }
 
 /// Only the operator makes keys and requests, so these digests need not withstand an attack.

@@ -1,0 +1,69 @@
+//! Looks for open flows on the ports that a change of VIPs would take from the NAT. Only the workers know of those.
+//!
+//! A slot that is moving, or whose owner does not answer, may have such a flow. So the search is not over until it has seen
+//! every slot that has an owner. If that takes longer than a request may, it goes on when the request is sent again.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use axum::http::StatusCode;
+use ferry_wire::SlotId;
+use ferry_wire::config::TakenPort;
+use ferry_wire::survey::{Purpose, Wanted};
+use parking_lot::Mutex;
+use tokio::time::{Duration, Instant};
+
+use super::failure::Failure;
+use super::server::Asker;
+use super::survey::{Turn, survey_in};
+
+/// After this long without a try, what a search has seen is too old.
+const KEPT_FOR: Duration = Duration::from_secs(5);
+
+/// The ports that are left, each with the slots that are left for it. None stands for all.
+type Left = VecDeque<(TakenPort, Option<BTreeSet<SlotId>>)>;
+
+/// The searches that ran out of time, each with its request's key.
+#[derive(Default)]
+pub struct Unfinished(Mutex<Vec<(Option<String>, Instant, Left)>>);
+
+/// A line for the first of these ports that a flow has, if any has one.
+pub async fn harm(
+    asker: &Asker,
+    ports: Vec<TakenPort>,
+    key: &Option<String>,
+) -> Result<Option<String>, Failure> {
+    if ports.is_empty() {
+        return Ok(None);
+    }
+    let turn = Turn::wait(asker).await;
+    let mut left =
+        asker.port_searches.take(key).unwrap_or_else(|| ports.into_iter().map(|it| (it, None)).collect());
+    while let Some((port, slots)) = left.pop_front_if(|_| !turn.is_over()) {
+        let wanted = Wanted { address: port.address, remote: None };
+        let found = survey_in(&turn, asker, Purpose::Find(wanted), slots).await?;
+        if let Some(harm) = port.harm(found.flows.iter().map(|it| &it.flow)) {
+            return Ok(Some(harm));
+        }
+        if !found.unseen.is_empty() {
+            let unseen = &asker.slot_map().await?.served() & &found.unseen.into_iter().collect();
+            if !unseen.is_empty() {
+                left.push_front((port, Some(unseen)));
+            }
+        }
+    }
+    let Some((port, _)) = left.front() else { return Ok(None) };
+    let error = format!(
+        "not every slot could be searched for a flow that has {}, so nothing was changed; ask again, or give --force",
+        port.address
+    );
+    asker.port_searches.0.lock().push((key.clone(), Instant::now(), left));
+    Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
+}
+
+impl Unfinished {
+    fn take(&self, key: &Option<String>) -> Option<Left> {
+        let mut all = self.0.lock();
+        all.retain(|(_, since, _)| since.elapsed() < KEPT_FOR);
+        all.extract_if(.., |(of, ..)| of == key).last().map(|(.., left)| left)
+    }
+}

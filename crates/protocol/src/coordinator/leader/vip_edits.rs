@@ -1,0 +1,79 @@
+//! Deciding a request for one VIP. All its records share a batch, so it takes effect wholly or not at all.
+
+use std::net::SocketAddr;
+
+use ferry_wire::api::ChangeTerms;
+use ferry_wire::config::{Vip, VipEdit, VipName, VipRemoval};
+use ferry_wire::config_change::refuse_harms;
+use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::log::Record;
+
+use super::configure;
+use super::context::LeaderContext;
+
+/// The records of a change and the differences that they make, or else why it is refused.
+type Decision = Result<(Vec<Record>, Vec<String>), String>;
+
+/// `harms` are those that were found among the open flows.
+pub fn edit(
+    context: &LeaderContext,
+    name: VipName,
+    edit: &VipEdit,
+    harms: &[String],
+    terms: &ChangeTerms,
+) -> Decision {
+    let old = context.cluster.config();
+    let new = edit.applied_to(old, name).map_err(|error| error.to_string())?;
+    let records = configure::decide(context, &new, &ChangeTerms { force: true, ..terms.clone() })?;
+    if !terms.force && !records.is_empty() {
+        refuse_harms(&[harms, &edit.harms(old, &new)].concat())?;
+    }
+    Ok((records, new.differences(old)))
+}
+
+/// Unless `all`, the name must fit no more than one VIP, and exactly one if `backends` are given.
+pub fn remove(
+    context: &LeaderContext,
+    name: VipName,
+    backends: &[SocketAddr],
+    all: bool,
+    author: Option<String>,
+) -> Decision {
+    let (cluster, terms) = (context.cluster, &ChangeTerms { author, ..ChangeTerms::forced() });
+    let (old, table) = (cluster.config(), &cluster.table);
+    if !all {
+        let listed = old.vips.iter().map(Vip::id);
+        let found = if backends.is_empty() { name.find(listed) } else { name.position(listed).map(Some) };
+        found.map_err(|error| error.to_string())?;
+    }
+    let may_have_flows = table.retired_vips.contains(&name.address)
+        || old.vips.iter().chain(&table.config.vips).any(|vip| vip.address == name.address);
+    let Some(removal) = VipRemoval::new(old, name, backends.into()).filter(|_| may_have_flows) else {
+        return Ok(Default::default());
+    };
+    let must_wait = || {
+        format!(
+            "vip: {name} cannot lose a backend while an earlier change waits for a switch; see `ferry status`"
+        )
+    };
+    if removal.splits_a_vip(&table.config) {
+        return Err(must_wait());
+    }
+    let [gone, new] = removal.steps(old);
+    let mut records = if table.format == FIRST_TAGGED {
+        // That format has no record for a removal, so its first step must come into force before the second replaces it.
+        let (mut records, mut between) = (configure::decide(context, &gone, terms)?, cluster.clone());
+        records.iter().for_each(|record| between.apply(record, context.unix_us));
+        let [gone_in_force, _] = removal.steps(&between.table.config);
+        if gone_in_force.vips != between.table.config.vips {
+            return Err(must_wait());
+        }
+        records.extend(configure::decide_in(&between, context, &new, terms)?);
+        records.retain(|record| !matches!(record, Record::Revised(_)));
+        records
+    } else {
+        vec![Record::VipRemoved(removal)]
+    };
+    records.extend((new.vips != old.vips).then(|| configure::revised(context, old, &new, terms)));
+    Ok((records, new.differences(old)))
+}

@@ -1,0 +1,123 @@
+//! Changes of named tenants. Most take one step: a node that lacks one can only drop a packet, since it goes by each packet's
+//! and flow's own tenant. But a tenant keeps its old addresses and next hops until every switch has the new ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, Ipv4Addr};
+
+use ferry_wire::edge_peer::Sides;
+use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::table::Change;
+use ferry_wire::tenant::{Changes, Tenant, TenantRoute, Tenants};
+use ferry_wire::{Config, Side};
+
+use super::{ClusterState, Rollout};
+
+impl ClusterState {
+    pub(in crate::coordinator) fn change_tenants(&mut self, changes: &Changes) {
+        let mut wanted = self.config().clone();
+        wanted.change_tenants(changes);
+        let [changes, deferred] = self.tenants_steps(&wanted);
+        let in_force = |name| self.table.config.tenants.get(name).map(|it| &it.tenant);
+        let tells_more = self.table.format > FIRST_TAGGED
+            && deferred.keys().any(|name| changes[name].as_ref() != in_force(name));
+        let removals = self.table.config.hosts_lost_by(&changes);
+        self.change(Change::Tenants { changes, removals });
+        self.revisions.for_switches = self.table.version;
+
+        // The two then share every other tenant, so a comparison reads none.
+        let Config { tenants, public, edge, .. } = &self.table.config;
+        wanted.tenants = tenants.clone();
+        wanted.tenants.apply(&deferred);
+        if let Some(rollout) = &mut self.rollout {
+            rollout.wanted = wanted;
+            rollout.told = if tells_more { self.table.version } else { rollout.told };
+        } else if !deferred.is_empty() {
+            let (addresses, peers, told) = (public.len(), edge.peers.clone(), self.table.version);
+            self.rollout = Some(Rollout { wanted, addresses, peers, told });
+        }
+    }
+
+    /// The tenants as they are until every switch has heard of `wanted`.
+    pub(super) fn interim_tenants(&self, wanted: &Config) -> Tenants {
+        let ([changes, _], mut tenants) = (self.tenants_steps(wanted), self.table.config.tenants.clone());
+        tenants.apply(&changes);
+        tenants
+    }
+
+    /// The changes that can be put in force at once, and those that wait for the switches.
+    fn tenants_steps(&self, wanted: &Config) -> [Changes; 2] {
+        let mut changes = wanted.tenants.changes_since(&self.table.config.tenants);
+        let mut deferred = Changes::new();
+        for (name, tenant) in changes.iter_mut().filter_map(|(name, it)| Some((name, it.as_mut()?))) {
+            let mut interim =
+                self.with_old_next_hops(name, tenant).filter(|_| self.table.format > FIRST_TAGGED);
+            if let Some(public) = self.interim_addresses(name, tenant, wanted) {
+                interim.get_or_insert_with(|| tenant.clone()).public = public;
+            }
+            if let Some(interim) = interim {
+                deferred.insert(name.clone(), Some(std::mem::replace(tenant, interim)));
+            }
+        }
+        [changes, deferred]
+    }
+
+    /// If some of a tenant's hosts get a next hop that a switch would turn away: the tenant with their old routes, and with
+    /// that next hop among its peers.
+    fn with_old_next_hops(&self, name: &str, tenant: &Tenant) -> Option<Tenant> {
+        let was =
+            self.table.config.tenants.get(name).map(|it| &it.tenant).filter(|it| it.vni == tenant.vni)?;
+        // While its last change waits, its peers are among what the switches may lack.
+        let is_waiting = self.config().tenants.get(name).is_none_or(|it| it.tenant != *was);
+        let peers = if is_waiting { &[][..] } else { &was.peers };
+        let edge_peers =
+            self.rollout.as_ref().map_or(&self.table.config.edge.peers, |rollout| &rollout.peers);
+        let is_peer = |hop: IpAddr| {
+            peers.iter().any(|it| it.contains(&hop)) && Sides::of(hop, edge_peers).contains(Side::Tenants)
+        };
+        let hops =
+            |route: &TenantRoute| BTreeSet::from_iter(route.via.iter().map(|hop| hop.ip().to_canonical()));
+
+        let old_routes: BTreeMap<_, _> = was.routes.iter().map(|it| (it.prefix.trunc(), it)).collect();
+        let (mut interim, mut announced) = (tenant.clone(), BTreeSet::new());
+        for route in &mut interim.routes {
+            let mut wider = std::iter::successors(Some(route.prefix.trunc()), |prefix| prefix.supernet());
+            if let Some(&old) = wider.find_map(|prefix| old_routes.get(&prefix))
+                && !hops(route).difference(&hops(old)).all(|&hop| is_peer(hop))
+            {
+                announced.extend(hops(route));
+                *route = TenantRoute { prefix: route.prefix, ..old.clone() };
+            }
+        }
+        announced.iter().for_each(|&hop| interim.peers.push(hop.into()));
+        (!announced.is_empty()).then_some(interim)
+    }
+
+    /// The own addresses that a tenant has now and that go to nobody else, if some switch lacks all that it could use instead.
+    fn interim_addresses(&self, name: &str, tenant: &Tenant, wanted: &Config) -> Option<Vec<Ipv4Addr>> {
+        let Config { tenants, public: pool, .. } = &self.table.config;
+        let was = tenants.get(name).map(|it| &it.tenant).filter(|it| it.vni == tenant.vni)?;
+        let known =
+            &pool[..self.rollout.as_ref().map_or(pool.len(), |rollout| rollout.addresses.min(pool.len()))];
+        let mut own = tenant.public.iter().map(|&own| known.iter().find(|it| it.address == own));
+        if own.clone().all(|it| it.is_some()) || own.any(|it| it.is_some_and(|it| !it.retired)) {
+            return None;
+        }
+        let is_free = |address: &_| wanted.tenants.iter().all(|it| !it.tenant.public.contains(address));
+        let kept: Vec<_> = was.public.iter().copied().filter(is_free).collect();
+        (kept.is_empty() == was.public.is_empty()).then_some(kept)
+    }
+
+    /// The retired addresses that `wanted` gives to a tenant which lacks them in `interim`. Anybody could use one meanwhile.
+    pub(super) fn promised_addresses(&self, interim: &Tenants, wanted: &Config) -> BTreeSet<Ipv4Addr> {
+        let waiting = wanted
+            .tenants
+            .replaced_since(interim)
+            .filter_map(|[now, then]| Some((&now?.tenant, &then?.tenant)));
+        let promised: BTreeSet<_> = waiting
+            .filter(|(now, then)| now.public != then.public)
+            .flat_map(|(_, then)| &then.public)
+            .collect();
+        let retired = self.table.config.public.iter().filter(|it| it.retired).map(|it| it.address);
+        retired.filter(|address| promised.contains(address)).collect()
+    }
+}

@@ -1,0 +1,207 @@
+//! An edit of one tenant or VIP is decided once, takes effect wholly or not at all, and is safe while it waits for a switch.
+
+use std::net::SocketAddr;
+
+use ferry_protocol::ClusterState;
+use ferry_wire::api::{ChangeTerms, Killed, Request, Response};
+use ferry_wire::config::{Patch, Vip, VipEdit, VipProtocol};
+use ferry_wire::log::Record;
+use ferry_wire::removal::Removal;
+use ferry_wire::tenant::TenantEdit;
+
+use crate::tier::*;
+use crate::upkeep::Bench;
+
+const VIP: &str = "198.51.100.1:80";
+const SETTINGS: &str =
+    "public = ['203.0.113.1-203.0.113.2']\nretired = ['203.0.113.2']\ntenants.acme.vni = 5001
+    [[vips]]\naddress = '198.51.100.1:80'\ntenant = 'acme'
+    backends = [{ address = '10.0.0.1:80' }, { address = '10.0.0.2:80' }]";
+
+fn in_format(format: u8) -> Bench {
+    let mut tier = Tier::new(SETTINGS);
+    tier.log(Record::Finalized { format });
+    Bench::new(tier)
+}
+
+impl Bench {
+    fn cluster(&self) -> &ClusterState {
+        self.coordinator.cluster().unwrap()
+    }
+
+    /// Those that workers are told to use.
+    fn backends(&self) -> Vec<SocketAddr> {
+        let listed = self.cluster().table.config.vips.iter().flat_map(|vip| &vip.backends);
+        listed.filter(|it| it.takes_new_connections()).map(|it| it.address).collect()
+    }
+
+    fn has_ended(&self, host: u8) -> bool {
+        let flows = Removal::Backend {
+            vip: VIP.parse().unwrap(),
+            backend: backend(host),
+            protocol: VipProtocol::Both,
+        };
+        self.cluster().table.removals.iter().any(|(_, it)| it.covers(&flows))
+    }
+
+    fn set_acme(&mut self, settings: &str) -> Response {
+        let tenant = Some(toml::from_str(&format!("vni = 5001\n{settings}")).unwrap());
+        let edit = TenantEdit { name: "acme".into(), tenant, expect: None }.into();
+        self.ask(Request::SetTenant { edit, terms: ChangeTerms::default(), key: None })
+    }
+}
+
+fn backend(host: u8) -> SocketAddr {
+    ([10, 0, 0, host], 80).into()
+}
+
+fn edit(edit: VipEdit, harms: &[&str], key: &str) -> Request {
+    let (name, harms) = (Box::new(VIP.parse().unwrap()), harms.iter().map(|&it| it.into()).collect());
+    Request::EditVip { name, edit: edit.into(), harms, terms: ChangeTerms::default(), key: Some(key.into()) }
+}
+
+fn add(backends: &[SocketAddr]) -> VipEdit {
+    VipEdit::PutBackends(backends.into(), Patch::new())
+}
+
+fn remove(backends: &[SocketAddr], key: &str) -> Request {
+    Request::RemoveVip {
+        name: VIP.parse().unwrap(),
+        backends: backends.into(),
+        all: false,
+        author: None,
+        key: Some(key.into()),
+    }
+}
+
+fn is_refusal(response: &Response) -> bool {
+    matches!(response, Response::Rejected(_))
+}
+
+#[test]
+fn a_removal_that_comes_again_does_not_undo_a_later_change() {
+    for mut bench in [7, 8].map(in_format) {
+        let first = bench.ask(remove(&[backend(2)], "remove"));
+        assert!(matches!(&first, Response::Differences(Some(lines)) if lines.len() == 1), "{first:?}");
+        assert!(bench.has_ended(2) && bench.cluster().config().vips[0].backends.len() == 1);
+        bench.ask(edit(add(&[backend(2)]), &[], "add"));
+        bench.spread_to(&SWITCHES, &[]);
+        assert_eq!(bench.ask(remove(&[backend(2)], "remove")), Response::Differences(Some(Vec::new())));
+        assert_eq!(bench.backends(), [1, 2].map(backend));
+        assert!(is_refusal(&bench.ask(remove(&[backend(1)], "remove"))));
+    }
+}
+
+#[test]
+fn a_removal_takes_effect_while_another_change_waits_for_a_switch() {
+    let mut bench = in_format(8);
+    bench.ask(edit(add(&[backend(3)]), &[], "add"));
+    assert!(!is_refusal(&bench.ask(remove(&[backend(2)], "remove"))));
+    assert!(bench.has_ended(2));
+    assert_eq!(bench.backends(), [backend(1)]);
+    bench.spread_to(&SWITCHES, &[]);
+    assert_eq!(bench.backends(), [1, 3].map(backend));
+}
+
+#[test]
+fn in_format_7_it_is_refused_and_changes_nothing() {
+    let mut bench = in_format(7);
+    bench.ask(edit(add(&[backend(3)]), &[], "add"));
+    assert!(is_refusal(&bench.ask(remove(&[backend(2)], "remove"))));
+    bench.spread_to(&SWITCHES, &[]);
+    assert_eq!((bench.backends(), bench.has_ended(2)), ([1, 2, 3].map(backend).into(), false));
+}
+
+#[test]
+fn a_route_that_waits_for_a_switch_stays_announced_through_a_removal() {
+    let mut bench = in_format(8);
+    bench.configure(config(&format!("{SETTINGS}\n{}", ROUTE.replace("outside", "backends"))));
+    bench.ask(remove(&[], "remove"));
+    assert!(bench.has_ended(9) && bench.cluster().config().vips.is_empty());
+    assert_eq!(bench.cluster().table.announced.len(), 1);
+}
+
+#[test]
+fn an_edit_that_is_refused_changes_nothing_and_stays_refused() {
+    let mut bench = in_format(8);
+    let before = bench.cluster().config().clone();
+    let emptied = Vip { backends: Vec::new(), ..before.vips[0].clone() };
+    for request in [
+        edit(add(&[backend(3), "224.0.0.1:80".parse().unwrap()]), &[], "one bad address"),
+        edit(VipEdit::Put { vip: emptied, only_new: false }, &[], "an empty list"),
+        edit(add(&[backend(3)]), &["a flow has the port"], "in use"),
+        edit(add(&[backend(3)]), &[], "in use"),
+    ] {
+        assert!(is_refusal(&bench.ask(request.clone())), "{request:?}");
+        assert_eq!(*bench.cluster().config(), before);
+    }
+}
+
+#[test]
+fn the_key_of_a_kill_recalls_whether_it_was_complete() {
+    for (format, is_complete) in [(7, false), (7, true), (8, false), (8, true)] {
+        let mut bench = in_format(format);
+        let kill = |outcome| Request::Kill {
+            select: Box::default(),
+            slots: None,
+            outcome,
+            key: Some("kill".into()),
+        };
+        assert_eq!(bench.ask(kill(None)), Response::Killed(None));
+        bench.ask(kill(Some(Killed { flows: 5, is_complete })));
+        let flows = if format == 7 { 0 } else { 5 };
+        assert_eq!(bench.ask(kill(None)), Response::Killed(Some(Killed { flows, is_complete })));
+    }
+}
+
+#[test]
+fn a_logged_refusal_is_short_however_long_the_name_in_it() {
+    let edit = TenantEdit { name: "é".repeat(8000), tenant: None, expect: None }.into();
+    let answer =
+        in_format(8).ask(Request::SetTenant { edit, terms: ChangeTerms::forced(), key: Some("long".into()) });
+    assert!(matches!(answer, Response::Rejected(why) if why.len() <= 4096));
+}
+
+#[test]
+fn a_retired_address_serves_nobody_else_while_its_new_tenant_waits_for_a_switch() {
+    let both = "public = ['203.0.113.2', '203.0.113.3']";
+    let in_force = |bench: &Bench| {
+        let config = &bench.cluster().table.config;
+        (config.tenants.get("acme").unwrap().tenant.public.len(), config.public[1].retired)
+    };
+    let mut bench = in_format(8);
+    bench.set_acme(both);
+    assert_eq!(in_force(&bench), (0, true));
+    bench.spread_to(&SWITCHES, &[]);
+    assert_eq!(in_force(&bench), (2, false));
+
+    let mut bench = in_format(7);
+    let refused = [both, "public = ['203.0.113.2']", both].map(|it| is_refusal(&bench.set_acme(it)));
+    assert_eq!((refused, in_force(&bench)), ([true, false, false], (2, false)));
+}
+
+#[test]
+fn a_tenants_new_next_hop_is_not_used_until_every_switch_admits_it() {
+    let via = |host| {
+        format!(
+            "routes = [{{ prefix = '10.0.0.0/24', via = ['127.0.0.{host}:4789'], mac = '02:00:00:00:00:07' }}]"
+        )
+    };
+    let in_force = |bench: &Bench| {
+        let tenant = &bench.cluster().table.config.tenants.get("acme").unwrap().tenant;
+        format!("{} {:?}", tenant.routes[0].via[0].ip(), tenant.peers)
+    };
+    let mut bench = in_format(8);
+    bench.set_acme(&via(7));
+    bench.set_acme(&via(8));
+    // Neither another change of this tenant nor one of something else ends the wait.
+    bench.set_acme(&format!("max_ports = 5\n{}", via(8)));
+    bench.configure(ferry_wire::Config { mtu: 1400, ..bench.cluster().config().clone() });
+    bench.spread_to(&SWITCHES[..2], &[]);
+    assert_eq!(in_force(&bench), "127.0.0.7 [127.0.0.8/32]");
+    bench.set_acme(&via(9));
+    bench.spread_to(&SWITCHES[2..], &[]);
+    assert_eq!(in_force(&bench), "127.0.0.7 [127.0.0.9/32]");
+    bench.spread_to(&SWITCHES, &[]);
+    assert_eq!(in_force(&bench), "127.0.0.9 []");
+}
