@@ -76,14 +76,18 @@ impl OpenFile {
         Ok(())
     }
 
-    /// Whether the file still has its name, and all that was written to it.
+    /// Call this before the last save. A file that was moved is written where it is, and only now put back, because its
+    /// new name may be one that nothing reads, or one that NFS deletes once the file is closed.
+    pub fn restore_name(&mut self) -> io::Result<()> {
+        let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
+        let is_there = fs::metadata(&self.path).ok().map(identity) == Some(identity(self.file.metadata()?));
+        if is_there { Ok(()) } else { self.replace() }
+    }
+
+    /// Whether the file still has a name, and all that was written to it.
     fn is_intact(&self) -> io::Result<bool> {
-        let (open, named) = match fs::metadata(&self.path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
-            named => (self.file.metadata()?, named?),
-        };
-        Ok((named.dev(), named.ino()) == (open.dev(), open.ino())
-            && open.len() >= self.tail_at + self.written as u64)
+        let metadata = self.file.metadata()?;
+        Ok(metadata.nlink() > 0 && metadata.len() >= self.tail_at + self.written as u64)
     }
 
     /// Goes on in a copy. Nobody knows how much the other program had read, and a line may be in the logs twice.

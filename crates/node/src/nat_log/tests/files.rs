@@ -38,8 +38,8 @@ fn a_compressed_file_that_is_cut_short_is_read_as_far_as_it_goes() {
     }
 }
 
-/// A scribe logs two holders, and this befalls its file between them.
-fn logged_despite(mishap: impl Fn(&Path)) -> (tempfile::TempDir, u64) {
+/// A scribe logs two holders, and this befalls its file between them. Unless the file `ends`, the worker is then killed.
+fn logged_despite(mishap: impl Fn(&Path), ends: bool) -> (tempfile::TempDir, u64) {
     let (dir, troubles) = (tempfile::tempdir().unwrap(), Arc::<Troubles>::default());
     let mut scribe = Scribe::new(dir.path(), troubles.clone()).unwrap();
     scribe.clocks = (second(0), at(0));
@@ -48,7 +48,7 @@ fn logged_despite(mishap: impl Fn(&Path)) -> (tempfile::TempDir, u64) {
             mishap(&paths(dir.path())[0]);
         }
         scribe.write((second(now), at(now)), at(now), entry);
-        scribe.flush(true);
+        scribe.flush(now < 40 || now == 99 && ends);
     }
     (dir, troubles.errors.load(Relaxed))
 }
@@ -60,7 +60,9 @@ fn an_open_file_that_is_deleted_or_renamed_is_written_again_whole() {
         |path| fs::rename(path, path.with_added_extension("1")).unwrap(),
         |path| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
     ];
-    for (dir, errors) in mishaps.map(logged_despite) {
+    for (dir, errors) in
+        [(0, false), (1, true), (2, false)].map(|(it, ends)| logged_despite(mishaps[it], ends))
+    {
         assert_eq!([20, 70].map(|at| who(dir.path(), at)), [(Some(1), true), (Some(2), true)]);
         assert_eq!(errors, 1);
     }
@@ -68,7 +70,7 @@ fn an_open_file_that_is_deleted_or_renamed_is_written_again_whole() {
 
 #[test]
 fn an_open_file_that_is_truncated_loses_no_later_line_and_that_is_counted() {
-    let (dir, errors) = logged_despite(|path| fs::write(path, "").unwrap());
+    let (dir, errors) = logged_despite(|path| fs::write(path, "").unwrap(), false);
     assert_eq!((who(dir.path(), 20).1, who(dir.path(), 70).0, errors), (false, Some(2), 1));
 }
 
