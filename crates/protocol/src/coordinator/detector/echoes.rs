@@ -39,6 +39,11 @@ impl Echoes {
         );
     }
 
+    /// Whether this life of a worker has reported. Its first report waits until it knows of every next hop.
+    pub fn has_report(&self, worker: Owner) -> bool {
+        self.reports(&[worker]).next().is_some()
+    }
+
     /// The next hops that one of these workers finds silent.
     pub fn silent(&self, workers: &[Owner]) -> BTreeSet<SocketAddr> {
         self.reports(workers).flat_map(|report| &report.silent).copied().collect()
