@@ -665,3 +665,13 @@ fn a_forwarded_port_is_never_said_to_be_nobodys_and_its_hosts_are_named() {
     fs::remove_file(dir.path().join("old.jsonl")).unwrap();
     assert_eq!([3200, 8000].map(|at| ask(&dir, at)), [(); 2].map(|()| (vec![(1, None)], false)));
 }
+
+// Known issue: journal/bugs/nat-log-tail.md
+#[test]
+#[should_panic(expected = "flows are missing")]
+fn no_flow_is_missing_from_the_log_of_a_slow_disk() {
+    let (queue, _unread) = mpsc::sync_channel(2);
+    let mut recorder = Recorder::new(queue, Arc::default());
+    recorder.record(at(1), &[(at(1), leased(9))], [note(1, true); 3].into_iter().flatten(), 1);
+    assert_eq!(recorder.troubles.lost.load(Relaxed), 0, "flows are missing");
+}

@@ -1,5 +1,8 @@
 //! Flows go only to instances that can serve them.
 
+use ferry_wire::Side;
+use ferry_wire::tenant::{Tenant, TenantRoute};
+
 use super::*;
 
 #[test]
@@ -59,4 +62,61 @@ fn a_drained_instance_inherits_nothing_while_there_is_another_spare() {
     let mut script = tier(2, 3);
     script.begin(Goal::Drain(InstanceId(0))).wait(s(1)).now(&[B], Harm::Crash, FOR_GOOD);
     assert_eq!(script.wait(s(4)).serving(), [2]);
+}
+
+// Known issue: journal/bugs/unchecked-fill.md
+#[test]
+#[should_panic(expected = "it was filled before its report")]
+fn the_tier_does_not_refill_a_restarted_instance_before_it_is_known_that_its_next_hops_answer() {
+    let mut script = tier_with_a_firewall(2, 2, &[]);
+    ignore(script.terminate(1, ms(500)).wait(ms(300)), 1);
+    assert_eq!(script.wait(s(3)).serving(), [0], "it was filled before its report");
+}
+
+// Known issue: journal/bugs/ignored-filled.md
+#[test]
+#[should_panic(expected = "the ignored spare was filled")]
+fn a_next_hops_outage_does_not_hide_that_it_ignores_a_spare() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.wait(s(2));
+    [0, 2].into_iter().for_each(|instance| ignore(&mut script, instance));
+    assert!(matches!(ask_unforced(script.wait(s(3)), Goal::Scale(2)), Response::Operation(_)));
+    assert_eq!(script.wait(s(5)).serving(), [0, 2], "the ignored spare was filled");
+}
+
+// Known issue: journal/bugs/named-side.md
+#[test]
+#[should_panic(expected = "it is not cut off")]
+fn an_instance_that_has_lost_the_hosts_of_all_named_tenants_is_cut_off() {
+    let mut setup = Setup { threads: vec![1; 3], ..Setup::plain(12) };
+    setup.config.edge.routes.retain(|route| route.side != Side::Tenants);
+    setup.config.edge.routes.iter_mut().for_each(|route| route.via = NEXT_HOPS[..1].into());
+    let (prefix, via) = ("10.0.0.0/24".parse().unwrap(), vec![NEXT_HOPS[1]]);
+    let route = TenantRoute {
+        prefix,
+        via,
+        mac: [2; 6],
+        bundled: false,
+        gateway: None,
+        health_check: false,
+        mtu: None,
+    };
+    let tenant = Tenant { vni: 5001, routes: vec![route], ..Tenant::default() };
+    setup.config.tenants = [("acme".into(), tenant)].into_iter().collect();
+    let mut script = Script::silent(setup, 0);
+    ignore(script.begin(Goal::Scale(2)).wait(s(1)), 1);
+    let instance = script.wait(s(10)).status().instances.remove(1);
+    assert_eq!(instance.ignored_by, [NEXT_HOPS[1]]);
+    assert!(instance.cut_off.is_some(), "it is not cut off");
+}
+
+// Known issue: journal/bugs/hop-blocks-growth.md
+#[test]
+#[should_panic(expected = "the spare was barred")]
+fn a_spare_that_has_lost_one_of_two_checked_next_hops_is_filled() {
+    let mut script = tier_with_a_firewall(1, 2, &[1]);
+    script.configure(|config| config.edge.routes.iter_mut().for_each(|route| route.health_check = true));
+    assert!(script.wait(s(3)).world.cluster().config().edge.routes[0].health_check);
+    ask_unforced(&mut script, Goal::Scale(2));
+    assert_eq!(script.wait(s(3)).serving(), [0, 1], "the spare was barred");
 }
