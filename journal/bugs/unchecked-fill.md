@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["D61"]
 harm = "lost packets"
 summary = "The tier can refill a restarted instance before it learns that a next hop ignores it."
-when = "An instance joins behind a firewall that blocks one next hop, while the tier is short and fills it by itself."
+when = "An instance joins behind a firewall that blocks one next hop, while the tier is short and fills it by itself, and most serving workers are under 5 s old."
 effect = "The flows that move there in its first half second are cut off from that next hop."
 remedy = "Mend the firewall, or drain the instance. `ferry roll` and other commands are not affected."
 +++

@@ -68,7 +68,10 @@ fn a_drained_instance_inherits_nothing_while_there_is_another_spare() {
 #[test]
 #[should_panic(expected = "it was filled before its report")]
 fn the_tier_does_not_refill_a_restarted_instance_before_it_is_known_that_its_next_hops_answer() {
-    let mut script = tier_with_a_firewall(2, 2, &[]);
+    let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(12) };
+    setup.config.edge.routes.iter_mut().for_each(|route| route.via = NEXT_HOPS[..2].into());
+    let mut script = Script::silent(setup, 0);
+    script.begin(Goal::Scale(2)).wait(s(1));
     ignore(script.terminate(1, ms(500)).wait(ms(300)), 1);
     assert_eq!(script.wait(s(3)).serving(), [0], "it was filled before its report");
 }
