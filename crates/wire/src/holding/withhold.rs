@@ -28,17 +28,19 @@ impl Config {
             public.retired = true;
             lines.push(format!("withheld: {} is retired, since it has changed hands", public.address));
         }
-        for vip in &mut self.vips {
-            let Some(service) = services(vip).into_iter().find(has_changed_hands) else { continue };
-            // It may be the same service on new servers, so it stays open.
-            if latest[&service].tenant == vip.tenant {
-                vip.backends.clone_from(&latest[&service].backends);
+        for at in 0..self.vips.len() {
+            let vip = self.vips[at].clone();
+            let Some(service) = services(&vip).into_iter().find(has_changed_hands) else { continue };
+            // It may be the same service on new servers, so it stays open if the configuration has room for them.
+            self.vips[at].backends.clone_from(&latest[&service].backends);
+            if latest[&service].tenant == vip.tenant && self.validate_vips().is_ok() {
                 lines.push(format!(
                     "withheld: the backends of {}, which keeps those that replaced them",
                     vip.id()
                 ));
             } else {
-                let serving = vip.backends.iter_mut().filter(|it| it.takes_new_connections());
+                self.vips[at].backends.clone_from(&vip.backends);
+                let serving = self.vips[at].backends.iter_mut().filter(|it| it.takes_new_connections());
                 serving.for_each(|backend| backend.state = BackendState::Draining);
                 lines.push(format!(
                     "withheld: the backends of {} drain, since it has another tenant",
