@@ -369,6 +369,8 @@ pub enum Reply {
     Conflict {
         head: Head,
     },
+    /// The store takes no request of this size. An earlier try may have landed, if its members' limits differ.
+    TooLarge,
     /// No answer in time. A write may have landed, or may yet.
     Unknown,
 }

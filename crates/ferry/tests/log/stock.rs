@@ -184,8 +184,10 @@ async fn each_mistake_is_named_with_its_fix() {
         told(Access { certificate: None, key: None, ..good() }, "--log-cert"),
         told(Access { certificate: file("stranger.pem"), key: file("stranger.key"), ..good() }, "--log-cert"),
         told(Access { members: plain, ..good() }, "may not speak TLS"),
-        is_told(cluster.store("east", good()), large, "--max-request-bytes"),
     );
+    let mut store = cluster.store("east", good());
+    assert_eq!(settle(&mut store, large).await, Reply::TooLarge);
+    assert!(store.trouble().no_leader().contains("--max-request-bytes"));
 
     for (flag, cause) in [
         ("--log-key stranger.key", "cannot be used with"),
@@ -330,4 +332,37 @@ async fn a_confirmed_write_outlives_one_old_disk() {
     assert_eq!(ask(&mut cluster, [(0, "a"), (2, "c")], append(2, None)).await, Reply::Written);
     let read = ask(&mut cluster, [(0, "old"), (1, "b")], Request::Read { after: 0 }).await;
     assert!(matches!(read, Reply::Read { head, .. } if head.index == 2), "the confirmed write is gone");
+}
+
+/// Each change of 1,000 tenants fits etcd's default limit. Four of them do not, and make a snapshot due that does not either.
+#[tokio::test]
+async fn a_change_over_the_request_limit_is_refused_and_a_snapshot_over_it_stops_nothing() {
+    let mut cluster = Cluster::start().await;
+    let host = cluster.host;
+    cluster.spawn(
+        FERRY,
+        &format!("coordinator --id 0 --coordinators {host}:7000 --log {host}:12379 --keys east"),
+    );
+    let api = format!("--api {host}:7001 --keys east");
+    let write = |count: u32| {
+        let route = |n| {
+            format!("{{ prefix = '10.{n}.0.0/24', via = ['127.0.0.7:4789'], mac = '02:00:00:00:00:07' }},")
+        };
+        let routes: String = (0..10).map(route).collect();
+        let tenant = |n| format!("[tenants.t{n}]\nvni = {}\nroutes = [{routes}]\n", 100 + n);
+        fs::write(cluster.file("next.toml"), String::from_iter((0..count).map(tenant))).unwrap();
+    };
+    let is_refused = |command: &str| {
+        let output = cluster.command(FERRY, &format!("{command} {api}")).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains("make it in smaller steps"), "{said}");
+    };
+    write(6000);
+    is_refused("init next.toml --new");
+    cluster.ferry(&format!("init --new {api}"));
+    is_refused("config --set next.toml --force");
+    for count in 1..=7 {
+        write(count * 1000);
+        cluster.ferry(&format!("config --set next.toml --force {api}"));
+    }
 }

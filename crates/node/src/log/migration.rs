@@ -32,7 +32,7 @@ pub async fn migrate(store: &mut Store) -> Result<()> {
         }
         None => (Head { nonce: random(), ..Head::default() }, None),
     };
-    let (response, _) = patiently(store.race(schema::replace(old_head, head, snapshot))).await?;
+    let (response, _) = patiently(store.race(schema::replace(old_head, head, snapshot))).await??;
     ensure!(
         schema::write_reply(response).is_ok(),
         "an old coordinator still leads it; stop them all, or put the old program back on this host"

@@ -8,6 +8,14 @@ use parking_lot::Mutex;
 /// Longer than one request takes to fail. A full log fails only writes, so a read that succeeds proves nothing.
 const REMEMBERED_FOR: Duration = Duration::from_secs(5);
 
+/// What etcd says of a request that is over its limit, and what its transport says.
+const TOO_LARGE: &[&str] = &["request is too large", "larger than max"];
+
+pub(super) fn is_too_large(error: &anyhow::Error) -> bool {
+    let error = format!("{error:#}");
+    TOO_LARGE.iter().any(|sign| error.contains(sign))
+}
+
 /// Words in what etcd or TLS says, and what an operator should make of them.
 const ADVICE: &[(&[&str], &str)] = &[
     (
@@ -27,7 +35,7 @@ const ADVICE: &[(&[&str], &str)] = &[
         &["permission denied", "user name is empty", "user name not found"],
         "the etcd user that --log-cert names needs readwrite on --log-prefix",
     ),
-    (&["request is too large", "larger than max"], "give every member --max-request-bytes=33554432"),
+    (TOO_LARGE, "give every member --max-request-bytes=33554432"),
     (&["database space exceeded"], "compact and defragment etcd, and disarm its NOSPACE alarm"),
 ];
 
