@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ferry_protocol::Coordinator;
 use ferry_wire::api::ForeignNode;
+use ferry_wire::config::PORTS_PER_ADDRESS;
 use ferry_wire::tenant::TenantStatus;
 use ferry_wire::view::Overview;
 
@@ -38,7 +39,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
     crate::vip_metrics::write(&vips.unwrap_or_default(), sheet);
     match overview {
         Ok(overview) => {
-            write(&overview, sheet);
+            write(&overview, &tenants, sheet);
             tenants.iter().for_each(|tenant| write_tenant(tenant, sheet));
         }
         Err(None) if !awaits_founding => return Err(log.no_leader()),
@@ -47,7 +48,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
     Ok(())
 }
 
-fn write(overview: &Overview, sheet: &mut Sheet) {
+fn write(overview: &Overview, tenants: &[TenantStatus], sheet: &mut Sheet) {
     let status = &overview.status;
     let running = status.operation.as_ref().filter(|operation| operation.outcome.is_none());
     let running_us = running.map_or(0, |operation| overview.unix_us.saturating_sub(operation.began_unix_us));
@@ -60,7 +61,7 @@ fn write(overview: &Overview, sheet: &mut Sheet) {
         "tier",
         "fullest_slot_ratio",
         &[],
-        f64::from(overview.most_ports_in_a_slot) / ports_a_slot as f64,
+        fullest_own_addresses(tenants).max(f64::from(overview.most_ports_in_a_slot) / ports_a_slot as f64),
     );
     sheet.add("tier", "max_flows_per_instance", &[], overview.max_flows_per_instance);
     sheet.add("tier", "voters", &[], status.quorum.voters);
@@ -97,5 +98,28 @@ fn write_tenant(tenant: &TenantStatus, sheet: &mut Sheet) {
     add("tenant_refused_total", tenant.refused);
     if let Some(quota) = tenant.max_ports {
         add("tenant_max_ports", quota.into());
+    }
+}
+
+/// A tenant with addresses of its own can use no others, so its slots are full when those are.
+fn fullest_own_addresses(tenants: &[TenantStatus]) -> f64 {
+    let share =
+        |it: &TenantStatus| it.ports_used as f64 / (it.public.len() as f64 * f64::from(PORTS_PER_ADDRESS));
+    tenants.iter().filter(|it| !it.public.is_empty()).map(share).fold(0.0, f64::max).min(1.0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tenant_that_has_used_up_its_own_address_fills_its_slots() {
+        let tenant = |public: &[&str]| {
+            let status = serde_json::json!({
+                "name": "acme", "vni": 9, "routes": 1, "public": public, "ports_used": PORTS_PER_ADDRESS, "refused": 0
+            });
+            fullest_own_addresses(&[serde_json::from_value(status).unwrap()])
+        };
+        assert_eq!([tenant(&[]), tenant(&["203.0.113.9"])], [0.0, 1.0]);
     }
 }

@@ -9,6 +9,7 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use ferry_wire::api::{Request, Response, Status};
+use ferry_wire::problems::Problem;
 use ferry_wire::{CoordinatorId, NodeId, WorkerId};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -47,12 +48,11 @@ impl KeySources {
         listed.map_or_else(|| self.keys.report(&self.keys.current()), Arc::unwrap_or_clone)
     }
 
-    /// The state machine knows nothing of keys, so what is wrong with them is added to its answer.
-    pub(super) fn add_problems(&self, status: &mut Status) {
+    /// What is wrong with the nodes' keys.
+    pub(crate) fn problems(&self) -> Vec<Problem> {
         let reports: Vec<_> =
             self.roster.lock().iter().map(|(&node, it)| (node.into(), it.clone())).collect();
-        status.problems.extend(keys::problems(&reports, rustls::pki_types::UnixTime::now().as_secs()));
-        status.problems.sort_by_key(|problem| problem.severity);
+        keys::problems(&reports, rustls::pki_types::UnixTime::now().as_secs())
     }
 
     /// An instance has got as far as its slowest worker, and is silent if any of them is.

@@ -4,7 +4,7 @@ use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
-use axum::{Extension, Json, Router};
+use axum::{Json, Router};
 use ferry_wire::api::{ChangeTerms, Goal, History, Operation, OperationId, Plan, Request, Response, Status};
 use ferry_wire::{ConfigFile, SwitchId};
 use serde::Deserialize;
@@ -14,7 +14,7 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::failure::{Failure, NotLeading, Problem};
 use super::server::Asker;
-use super::{Founding, IDEMPOTENCY_KEY, KeySources, Reconfiguration, keys, looking, tenants, upgrade};
+use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, keys, looking, tenants, upgrade};
 
 const MAX_KEY_BYTES: usize = 128;
 const MAX_AUTHOR_CHARACTERS: usize = 64;
@@ -161,10 +161,8 @@ async fn cancel(asker: Asker, headers: HeaderMap) -> Answer<Operation> {
 
 /// Show the instances, the switches and the open moves.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status, description = "The leader's view")))]
-async fn status(asker: Asker, Extension(keys): Extension<KeySources>) -> Answer<Status> {
-    let mut status = *ask!(asker, Request::Status => Status)?;
-    keys.add_problems(&mut status);
-    Ok(Json(status))
+async fn status(asker: Asker) -> Answer<Status> {
+    ask!(asker, Request::Status => Status).map(|status| Json(*status))
 }
 
 /// List recent operations and moves.

@@ -48,7 +48,7 @@ impl Access {
     }
 
     /// Reads the files that the options name. None if they name none, and the tier's keys are to be used.
-    pub(super) fn read_credentials(&self) -> Result<Option<Credentials>> {
+    pub(crate) fn read_credentials(&self) -> Result<Option<Credentials>> {
         let Some(authority) = &self.authority else { return Ok(None) };
         let (roots, _) = read_certificates(authority).context("--log-ca")?;
         let paths = self.certificate.as_deref().zip(self.key.as_deref());

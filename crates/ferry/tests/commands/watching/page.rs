@@ -121,3 +121,30 @@ fn the_page_and_the_status_name_dead_nodes_and_say_why_nobody_leads() {
     says("#leader", "The coordinators are at");
     scene.shell.fails("status --patience 8s", 3, "Connection refused");
 }
+
+#[test]
+fn the_page_and_the_status_show_expiring_keys_a_vip_that_is_down_and_lost_coordinators_and_log_members() {
+    let scene = Scene::new("");
+    let leader = scene.shell.json::<Status>("status").leader.index();
+    let token = scene.greeting.split_whitespace().find_map(|word| word.split_once("/#")).unwrap().1;
+    scene.shell.ok("keys rotate --valid-for 2days --keep-tokens");
+    scene.shell.ok("vip add 198.51.100.9:81/tcp 172.16.0.9:81 --health-port 81");
+    let browser = Browser::start(scene.layout.host);
+    browser.open(&format!("http://{}/", scene.layout.apis()[leader]));
+    for (typed, headline) in [("'x'.repeat(100000)".into(), "not this tier"), (format!("'{token}'"), "")] {
+        browser.wait_until("!$('#sign-in').hidden");
+        browser.evaluate(&format!("($('#token').value = {typed}, $('#sign-in button').click())"));
+        browser.wait_until(&format!("$('#state.bad')?.textContent.includes('{headline}')"));
+    }
+
+    let followers = [1, 2].map(|after| (leader + after) % 3);
+    followers.iter().for_each(|id| scene.signal(&format!("coordinator-{id}"), Signal::SIGKILL));
+    scene.signal("log-1", Signal::SIGKILL);
+    let [one, other] = followers.map(|id| format!("coordinator {id} is out of reach"));
+    for text in
+        [&one, &other, "log member 1 at", "certificates expire in", "no backend of 198.51.100.9:81/tcp"]
+    {
+        browser.wait_until(&format!("$$('#problems .bad').some((it) => it.textContent.includes('{text}'))"));
+        assert!(scene.shell.ok("status").contains(text), "{text}");
+    }
+}

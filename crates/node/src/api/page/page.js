@@ -11,6 +11,7 @@ const STALE_AFTER_MS = 2000;
 // Most operations take less time than it takes to read of them.
 const LINGER_US = 4e6;
 const SHOWN_OPERATIONS = 6;
+const PORTS_PER_ADDRESS = 64_000;
 const PROMISED_PAUSE_US = 50_000;
 
 const $ = (selector) => document.querySelector(selector);
@@ -54,7 +55,8 @@ function state({ status, unix_us }) {
     const took = span(operation.ended_unix_us - operation.began_unix_us);
     const [outcome, tone] = ending(operation);
     const result = operation.reason ?? `${count(operation.flows_moved)} flows moved in ${took}`;
-    return [`${goal(operation.goal)} ${outcome}: ${result}`, tone];
+    const news = `${goal(operation.goal)} ${outcome}: ${result}`;
+    return trouble && tone === "good" ? [`${news}, but ${trouble}`, "busy"] : [news, tone];
   }
   const serving = instances.filter((instance) => instance.slots > 0).length;
   const size = `${serving} serving, ${instances.length - serving} spare`;
@@ -88,8 +90,11 @@ function showPause({ moves }) {
   say("#pause-note", longest ? `of the last ${moves.length} moves, at ${clock(longest.closed_unix_us)}` : "nothing has moved lately");
 }
 
-function showPool({ status: { ports, ports_used, slots }, most_ports_in_a_slot }) {
-  const [used, fullest] = [ports_used, most_ports_in_a_slot * slots].map((taken) => taken / Math.max(ports, 1));
+function showPool({ status: { ports, ports_used, slots, tenants }, most_ports_in_a_slot }) {
+  const [used, ofPool] = [ports_used, most_ports_in_a_slot * slots].map((taken) => taken / Math.max(ports, 1));
+  // A tenant with addresses of its own can use no others.
+  const own = tenants.filter((it) => it.public?.length).map((it) => it.ports_used / (it.public.length * PORTS_PER_ADDRESS));
+  const fullest = Math.max(ofPool, Math.min(Math.max(0, ...own), 1));
   const tone = fullest >= 0.99 ? "bad" : fullest > 0.85 ? "busy" : "";
   say("#pool", percent(used), tone);
   say("#pool-note", `of ${roughly(ports)}; fullest slot ${percent(fullest)}`);
@@ -111,14 +116,16 @@ function showSwitches({ status: { switches, version, quorum, expected_switches }
 }
 
 function showDiscarded({ status }) {
-  const strays = status.discarded.filter((it) => it.stray);
+  // A tenant's own quota is no trouble of the tier's either, but what it turns away is no stray.
+  const kind = (it) => (it.reason.endsWith("_quota") ? it.fate : "strays");
+  const harmless = Object.entries(Object.groupBy(status.discarded.filter((it) => it.stray), kind));
   const line = (heading, kinds, className) => {
     const reasons = Object.entries(Object.groupBy(kinds, (it) => it.reason));
     const rates = reasons.map(([reason, some]) => `${reason} ${count(sum(some, "per_s"))}`);
     return element("p", { className, textContent: `${heading}: ${rates.join(", ")}` });
   };
   const lines = harms(status).map(([fate, kinds]) => line(fate, kinds, "bad"));
-  if (strays.length > 0) lines.push(line("strays", strays, ""));
+  lines.push(...harmless.map(([heading, kinds]) => line(heading, kinds, "")));
   fill("#discarded div", lines.length > 0 ? lines : [element("p", { textContent: "none" })]);
 }
 
@@ -212,7 +219,8 @@ async function refresh() {
 function takeToken(token) {
   history.replaceState(null, "", location.pathname);
   // A browser sends no request at all if a header has other characters, such as curly quotes.
-  if (/^[!-~]+$/.test(token)) sessionStorage.token = token;
+  // A coordinator drops one with a very long header.
+  if (/^[!-~]{1,8192}$/.test(token)) sessionStorage.token = token;
   else if (token) refuseToken();
 }
 
