@@ -10,6 +10,8 @@ use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::tcp::{Flags, Header};
 
 const STATUS_LINE_START: &[u8] = b"HTTP/1.1 200";
+/// Nothing is acknowledged, so a backend sends no more than this.
+const WINDOW: u16 = 8192;
 
 pub struct Connection {
     source: SocketAddr,
@@ -61,9 +63,9 @@ impl Connection {
             };
         }
         self.expected = Some(sequence.wrapping_add(data.len() as u32));
-        self.response.extend(data.iter().take(STATUS_LINE_START.len() - self.response.len()));
-        let is_whole = self.response.len() == STATUS_LINE_START.len() || flags.any(Flags::FIN);
-        is_whole.then(|| self.end(judge(&self.response)))?
+        self.response.extend(data.iter().take(usize::from(WINDOW) - self.response.len()));
+        let has_ended = flags.any(Flags::FIN) || self.response.len() == usize::from(WINDOW);
+        self.end(judge(&self.response).or(has_ended.then_some(CheckResult::NotHttp))?)
     }
 
     /// Settles the result, and gives the reset that the backend needs if it has accepted.
@@ -75,17 +77,25 @@ impl Connection {
     fn segment(&mut self, flags: Flags, payload: &[u8]) -> Vec<u8> {
         let (sequence, acknowledgement) = (self.sequence, self.expected.unwrap_or(0));
         self.sequence = sequence.wrapping_add(payload.len() as u32 + u32::from(flags.any(Flags::SYN)));
-        let transport = Transport::Tcp { flags, sequence, acknowledgement, window: 4096, window_scale: None };
+        let transport =
+            Transport::Tcp { flags, sequence, acknowledgement, window: WINDOW, window_scale: None };
         IpPacket { source: self.source, destination: self.target, transport, payload }.to_vec()
     }
 }
 
-fn judge(response: &[u8]) -> CheckResult {
-    let status = || str::from_utf8(response.strip_prefix(b"HTTP/1.")?.get(2..5)?).ok()?.parse().ok();
-    match status() {
-        Some(200..400) => CheckResult::Passed,
-        Some(status) => CheckResult::Status(status),
-        None => CheckResult::NotHttp,
+/// None until the final status has come. Interim responses, such as `103 Early Hints`, may precede it (RFC 9110, section 15.2).
+fn judge(mut response: &[u8]) -> Option<CheckResult> {
+    loop {
+        let start = response.get(..STATUS_LINE_START.len())?;
+        let status = || str::from_utf8(start.strip_prefix(b"HTTP/1.")?.get(2..5)?).ok()?.parse().ok();
+        match status() {
+            Some(100 | 102..200) => {
+                response = &response[response.windows(4).position(|it| it == b"\r\n\r\n")? + 4..]
+            }
+            Some(200..400) => return Some(CheckResult::Passed),
+            Some(status) => return Some(CheckResult::Status(status)),
+            None => return Some(CheckResult::NotHttp),
+        }
     }
 }
 
@@ -126,6 +136,8 @@ mod tests {
             ("HTTP/1.1 200 OK\r\n", CheckResult::Passed),
             ("HTTP/1.0 302 Found\r\n", CheckResult::Passed),
             ("HTTP/1.1 503 Busy\r\n", CheckResult::Status(503)),
+            ("HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\nHTTP/1.1 200 OK\r\n", CheckResult::Passed),
+            ("HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 503 Busy\r\n", CheckResult::Status(503)),
             ("SSH-2.0-OpenSSH_9.2\r\n", CheckResult::NotHttp),
             ("HTTP/1.1 2", CheckResult::NotHttp),
         ] {

@@ -33,6 +33,9 @@ pub struct VipWatch {
     timeouts: VecDeque<(Time, Ends)>,
     outgoing: Vec<(Network, SlotId, Vec<u8>)>,
     results: Vec<(BackendId, CheckResult)>,
+    /// Half of a check's time, and when a packet last came that had waited for longer.
+    longest_fair_wait: Duration,
+    backlog_seen_at: Time,
     step_at: Time,
     results_at: Time,
     counts_at: Time,
@@ -47,6 +50,7 @@ pub struct VipWatch {
 
 struct Check {
     backend: BackendId,
+    began_at: Time,
     slot: SlotId,
     /// Where that slot was when the check began.
     placement: Placement,
@@ -59,10 +63,16 @@ impl VipWatch {
         self.ordered = checks;
     }
 
-    /// Takes a packet if it answers a health check.
+    /// Takes a packet if it answers a health check. It has `waited` for at least so long in the tier.
     #[inline]
-    pub fn takes(&mut self, from: Network, packet: &[u8]) -> bool {
-        !self.running.is_empty() && self.handle_answer(from, packet).is_some()
+    pub fn takes(&mut self, now: Time, waited: Duration, from: Network, packet: &[u8]) -> bool {
+        if self.running.is_empty() {
+            return false;
+        }
+        if waited > self.longest_fair_wait {
+            self.backlog_seen_at = now;
+        }
+        self.handle_answer(from, packet).is_some()
     }
 
     fn handle_answer(&mut self, from: Network, packet: &[u8]) -> Option<()> {
@@ -172,14 +182,22 @@ impl Life<'_> {
         if egress.send(network, slot, &connection.syn()).is_err() {
             return vips.results.push((backend, CheckResult::NoRoute));
         }
-        vips.running.insert(ends, Check { backend, slot, placement: table.slots[slot.index()], connection });
+        vips.running.insert(
+            ends,
+            Check { backend, began_at: self.now, slot, placement: table.slots[slot.index()], connection },
+        );
+        vips.longest_fair_wait = table.config.timing.health_interval / 2;
         vips.timeouts.push_back((self.now + table.config.timing.health_interval, ends));
     }
 
     fn time_out_check(&mut self, ends: Ends) {
         let State { vips, slots, .. } = &mut *self.state;
         let unfinished = vips.running.remove(&ends).filter(|check| check.connection.result.is_none());
-        let Some(Check { backend, slot, placement, mut connection }) = unfinished else { return };
+        let Some(Check { backend, began_at, slot, placement, mut connection }) = unfinished else { return };
+        // Its answer may be waiting behind other packets, which is no fault of the backend's.
+        if vips.backlog_seen_at >= began_at {
+            return;
+        }
         if slots.get(slot).is_some() && self.membership.table().slots[slot.index()] == placement {
             vips.outgoing.extend(connection.end(CheckResult::TimedOut).map(|reset| (ends.0, slot, reset)));
             vips.results.push((backend, CheckResult::TimedOut));

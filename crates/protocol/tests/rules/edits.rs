@@ -205,3 +205,15 @@ fn a_tenants_new_next_hop_is_not_used_until_every_switch_admits_it() {
     bench.spread_to(&SWITCHES, &[]);
     assert_eq!(in_force(&bench), "127.0.0.9 []");
 }
+
+// Known issue: journal/bugs/drain-ends-early.md
+#[test]
+#[should_panic(expected = "a drain of half an hour ended at once")]
+fn a_drain_does_not_end_early_under_a_leader_that_started_with_a_fast_clock() {
+    let draining = "'10.0.0.2:80', state = 'draining', drain_until = '1970-01-01T00:30:00Z'";
+    // It is midnight, and nothing tells the coordinator that its host's clock has been set right.
+    let mut bench =
+        Bench::with_wall_clock(Tier::new(&SETTINGS.replace("'10.0.0.2:80'", draining)), 3_600_000_000);
+    (0..5).for_each(|_| bench.commit());
+    assert!(!bench.has_ended(2), "a drain of half an hour ended at once");
+}

@@ -29,7 +29,11 @@ pub struct Bench {
 
 impl Bench {
     pub fn new(tier: Tier) -> Self {
-        let mut coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, 0);
+        Self::with_wall_clock(tier, 0)
+    }
+
+    pub fn with_wall_clock(tier: Tier, unix_us: u64) -> Self {
+        let mut coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, unix_us);
         tier.poll(&mut coordinator);
         let snapshot = Some(Snapshot { index: 1, bytes: encode(&tier.cluster) });
         let head = Head { index: 1, ..Head::default() };

@@ -1,8 +1,8 @@
 //! The leader's part in watching the VIPs: it hands out health checks and judges their results, ends drains at their
 //! deadlines, and adds up the workers' counts.
 //!
-//! Each backend is checked once in `timing.health_interval`, each time by the next worker. So a backend's load does not grow
-//! with the tier, and one worker that cannot reach it does not take it out for all.
+//! Each backend is checked once in `timing.health_interval`, each time by the next instance. So a backend's load does not grow
+//! with the tier, and one instance that cannot reach it does not take it out for all.
 //!
 //! A check's answer comes back through whichever switch the router picks. If that one is dead or frozen, the check times out
 //! though the backend is well. So a timeout counts for less the more switches are silent: with one of three, it takes 13.
@@ -18,7 +18,7 @@ use ferry_wire::config::{
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
-use ferry_wire::{NodeId, Time};
+use ferry_wire::{NodeId, Time, WorkerId};
 
 use super::configure;
 use super::context::LeaderContext;
@@ -95,11 +95,11 @@ impl VipWatch {
         }
         (self.round_at, self.rounds) = (now + config.timing.health_interval, self.rounds + 1);
         self.prune(&cluster.table);
-        let workers: Vec<_> = cluster.holdings.keys().filter(|&&owner| cluster.is_member(owner)).collect();
+        let owners = cluster.holdings.keys().filter(|&&owner| cluster.is_member(owner));
+        let workers: Vec<_> = owners.map(|owner| owner.worker).collect();
         let mut shares = BTreeMap::<_, Vec<_>>::new();
-        let in_turn = workers.iter().cycle().skip(self.rounds % workers.len().max(1));
-        for (check, owner) in config.check_orders().zip(in_turn) {
-            shares.entry(owner.worker).or_default().push(check);
+        for (check, worker) in config.check_orders().zip(in_turn(&workers, self.rounds)) {
+            shares.entry(worker).or_default().push(check);
         }
         orders.extend(
             shares.into_iter().map(|(worker, checks)| (NodeId::Worker(worker), Order::CheckHealth(checks))),
@@ -198,6 +198,15 @@ impl VipWatch {
     }
 }
 
+/// Goes round the instances from turn `first` on, and takes another of an instance's workers at each visit. `workers` are sorted.
+fn in_turn(workers: &[WorkerId], first: usize) -> impl Iterator<Item = WorkerId> {
+    let instances: Vec<_> = workers.chunk_by(|a, b| a.instance() == b.instance()).collect();
+    (first..).map_while(move |turn| {
+        let threads = instances[turn.checked_rem(instances.len())?];
+        Some(threads[turn / instances.len() % threads.len()])
+    })
+}
+
 /// The backends that fail the checks of any VIP.
 pub fn down(table: &RoutingTable) -> BTreeSet<SocketAddr> {
     table.unhealthy.iter().map(|backend| backend.address).collect()
@@ -205,6 +214,8 @@ pub fn down(table: &RoutingTable) -> BTreeSet<SocketAddr> {
 
 #[cfg(test)]
 mod tests {
+    use ferry_wire::InstanceId;
+
     use super::CheckResult::{AnsweredAfterMove, Passed, Reset, Status, TimedOut, TimedOutAfterMove};
     use super::*;
 
@@ -237,6 +248,36 @@ mod tests {
             [Some(3), Some(3), Some(13), Some(35), None]
         );
         assert_eq!(shares.map(|it| checks_until_down(Reset, it)), [Some(3); 5]);
+    }
+
+    #[test]
+    fn an_instance_that_cannot_reach_a_backend_does_not_take_it_out() {
+        one_of_two_instances_cannot_reach_a_backend(false);
+    }
+
+    // Known issue: journal/bugs/one-blind-checker.md
+    #[test]
+    #[should_panic(expected = "a healthy backend is down")]
+    fn nor_does_it_keep_one_out_that_has_recovered() {
+        one_of_two_instances_cannot_reach_a_backend(true);
+    }
+
+    fn one_of_two_instances_cannot_reach_a_backend(was_down: bool) {
+        for threads in [1, 4] {
+            let workers = Vec::from_iter(
+                (0..2 * threads).map(|it| WorkerId::new(InstanceId(it / threads), it % threads)),
+            );
+            let (mut seen, mut is_down) = (Seen::default(), was_down);
+            for round in 0..20 {
+                let instance = in_turn(&workers, round).next().unwrap().instance();
+                seen.note(if instance.0 == 0 { TimedOut } else { Passed }, 0.0);
+                is_down = seen.is_down().unwrap_or(is_down);
+                assert!(
+                    !is_down || was_down && round < 3,
+                    "a healthy backend is down in round {round}, with {threads} threads"
+                );
+            }
+        }
     }
 
     #[test]
