@@ -54,6 +54,12 @@ pub fn vxlan_packet(datagram: &[u8]) -> Option<&[u8]> {
     read_ip(datagram).ok().map(|(_, packet)| packet)
 }
 
+/// The source of the frame in a datagram that is plain VXLAN. An edge bundle has no frames.
+#[inline]
+pub fn source_mac(datagram: &[u8]) -> Option<[u8; 6]> {
+    datagram.get(14..)?.first_chunk().copied().filter(|_| !datagram.starts_with(&BUNDLE_HEADER))
+}
+
 /// Whether a datagram's outer header should let routers mark it, because its packet's sender will heed the mark.
 #[inline]
 pub fn is_ecn_capable(datagram: &[u8]) -> bool {
@@ -75,7 +81,7 @@ pub fn write_arp_reply(out: &mut Vec<u8>, vni: u32, request: &arp::Message) {
 /// The VNI, the sender's MAC address and the message, if the datagram is a neighbour solicitation.
 pub fn neighbour_solicitation(datagram: &[u8]) -> Option<(u32, [u8; 6], Solicitation)> {
     let (vni, packet) = read_vxlan(datagram, ETHERTYPE_IPV6).ok()?;
-    Some((vni, *datagram[14..].first_chunk()?, Solicitation::read(packet)?))
+    Some((vni, source_mac(datagram)?, Solicitation::read(packet)?))
 }
 
 #[inline]

@@ -4,6 +4,7 @@
 //! configuration, in which the same address serves somebody else.
 
 pub mod hand_over;
+pub mod removed_routes;
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};

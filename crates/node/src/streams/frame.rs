@@ -92,6 +92,7 @@ pub fn read_message(frame: &[u8], from: NodeId, to: NodeId) -> Result<Message, F
 #[cfg(test)]
 mod tests {
     use ferry_wire::config::{BackendId, Route, VipId, VipProtocol};
+    use ferry_wire::removal::removed_routes::{MAX_REMOVED_ROUTES, RemovedRoute};
     use ferry_wire::removal::{MOST_LOST_PREFIXES, Removal};
     use ferry_wire::table::{Applicant, MAX_RETIRED_VIPS, Member, Placement, RoutingTable};
     use ferry_wire::validate::MAX_CONFIG_BYTES;
@@ -161,6 +162,7 @@ mod tests {
             health_check: true,
             mtu: Some(9000),
         };
+        table.removed_routes = vec![RemovedRoute(u32::MAX, prefix, [0xFE; 6]); MAX_REMOVED_ROUTES];
         table.announced = vec![route; 1024];
 
         // The lists of ports and voters, and the message around the table.

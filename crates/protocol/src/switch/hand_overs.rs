@@ -8,6 +8,7 @@ use std::net::IpAddr;
 
 use ferry_flows::Policy;
 use ferry_wire::removal::hand_over::HandOver;
+use ferry_wire::removal::removed_routes::RemovedRoutes;
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Network, Owner};
 
@@ -21,6 +22,8 @@ pub struct HandOvers {
     oldest_table: Option<Version>,
     /// Whether one has been listed since the workers were last prompted to ask.
     pub has_news: bool,
+    /// The last holders, who may go on sending.
+    pub removed_routes: RemovedRoutes,
 }
 
 #[derive(Default)]
@@ -35,6 +38,7 @@ impl HandOvers {
         let before = self.latest();
         let listed = table.removals.iter().filter_map(|(version, it)| Some((*version, HandOver::of(it)?)));
         self.listed = listed.collect();
+        self.removed_routes = RemovedRoutes::new(&table.removed_routes);
         self.has_news |= self.latest() > before && !self.workers.is_empty();
         self.workers.retain(|&worker, _| !table.has_fenced(worker));
         self.find_oldest_table();

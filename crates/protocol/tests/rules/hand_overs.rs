@@ -406,3 +406,48 @@ fn two_tenants_hairpinned_fragments_are_not_joined() {
         }
     }
 }
+
+#[test]
+fn a_removed_customers_hosts_do_not_go_on_as_those_of_the_range_around_them() {
+    let wide = via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1");
+    let named = routes("tenants", &[]) + &tenant("big", 5001, &wide);
+    let unnamed = |side, list: &[_]| routes(side, list).replace("192.0.2.2", "192.0.2.1");
+    let (both, small) =
+        ([("10.0.0.0/16", NEW), ("10.0.0.0/24", OLD)], |vni| tenant("small", vni, &via("10.0.0.0/24", OLD)));
+    for (vni, before, after) in [
+        (5001, named.clone() + &small(5001), named),
+        (1, unnamed("tenants", &both[..1]) + &small(1), unnamed("tenants", &both[..1])),
+        (1, unnamed("tenants", &both), unnamed("tenants", &both[..1])),
+        (3, unnamed("backends", &both), unnamed("backends", &both[..1])),
+    ] {
+        let mut bench = Bench::new(&before);
+        bench.assert_serves(OLD, vni, HOST);
+        bench.change(&after, &EVERYONE);
+        let passes =
+            [OLD, NEW, ROUTER].map(|mac| bench.send_frame((OLD, mac), vni, &udp(HOST, SERVER)).is_some());
+        assert_eq!(passes, [false, true, true], "{before}");
+        bench.change(&before, &EVERYONE);
+        bench.assert_serves(OLD, vni, HOST);
+    }
+}
+
+#[test]
+fn but_a_tenant_may_merge_its_own_routes() {
+    let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));
+    let both = format!("{wide} }}, {{ {}", via("10.0.0.0/24", OLD));
+    let mut bench = Bench::new(&(bare.clone() + &tenant("one", 5001, &both)));
+    let port = bench.open(OLD, 5001, HOST).unwrap();
+    bench.change(&(bare + &tenant("one", 5001, &wide)), &EVERYONE);
+    assert_eq!(bench.open(OLD, 5001, HOST), Some(port));
+}
+
+// Known issue: journal/bugs/cut-node-delays-holder.md
+#[test]
+#[should_panic(expected = "the holder is refused")]
+fn a_worker_that_hears_no_leader_serves_the_next_holder_within_a_minute() {
+    let [before, after] = nested("tenants");
+    let mut bench = Bench::new(&before);
+    bench.change(&after, &[Node::Switch(0), Node::Switch(1)]);
+    bench.run(6000);
+    bench.assert_serves(NEW, 1, HOST);
+}
