@@ -49,6 +49,11 @@ pub enum Removal {
 }
 
 impl Removal {
+    /// Whether no packet can go astray even if a worker never hears of it. A named tenant's flows reach no other's hosts.
+    pub fn may_be_missed(&self) -> bool {
+        matches!(self, Self::Tenant { tenant, .. } if *tenant != TenantId::DEFAULT)
+    }
+
     /// Whether this ends all the flows that `other` does.
     pub fn covers(&self, other: &Self) -> bool {
         match (self, other) {
@@ -92,12 +97,17 @@ pub(crate) fn between_in(format: u8, old: &Config, new: &Config) -> Vec<Removal>
 }
 
 /// Adds the removals of one `version` to those that the table has, oldest first.
-pub(crate) fn remember(all: &mut Vec<(Version, Removal)>, version: Version, new: Vec<Removal>) {
-    let room = MOST_REMEMBERED.saturating_sub(new.len());
-    if !new.is_empty() {
-        all.drain(..all.len().saturating_sub(room));
-        all.extend(new.into_iter().map(|removal| (version, removal)));
+pub(crate) fn remember(format: u8, all: &mut Vec<(Version, Removal)>, version: Version, new: Vec<Removal>) {
+    // Named tenants lose routes by the thousand. Since format 8 those push out only each other.
+    let is_apart = |removal: &Removal| format > FIRST_TAGGED && removal.may_be_missed();
+    for kind in [false, true] {
+        let added = new.iter().filter(|it| is_apart(it) == kind).count();
+        let listed = all.iter().filter(|(_, it)| is_apart(it) == kind).count();
+        let surplus =
+            if added == 0 { 0 } else { listed.saturating_sub(MOST_REMEMBERED.saturating_sub(added)) };
+        all.extract_if(.., |(_, it)| is_apart(it) == kind).take(surplus).for_each(drop);
     }
+    all.extend(new.into_iter().map(|removal| (version, removal)));
 }
 
 /// For each VIP that `new` adds at an address which may still have flows: one that `old` has, or that is `retired`.

@@ -152,6 +152,8 @@ mod tests {
         table.retired_vips = vec![address; MAX_RETIRED_VIPS];
         let removal = Removal::Tenant { tenant: TenantId::MAX, name: "n".repeat(63).parse().ok(), prefix };
         table.removals = vec![(u32::MAX.into(), removal); MOST_LOST_PREFIXES];
+        let gone = Removal::Backend { vip: address, backend: address, protocol: VipProtocol::Both };
+        table.removals.extend([(u32::MAX.into(), gone); 4096]);
         let route = Route {
             side: Side::Backends,
             prefix,

@@ -42,7 +42,9 @@ pub(super) struct Fragments {
 
 struct Partial {
     key: Key,
+    /// When its first piece was read, and when that had reached the host.
     began: Time,
+    arrived_at: Time,
     /// That of the first fragment, with its options or extension headers.
     header: Vec<u8>,
     /// Each with its offset, in order.
@@ -61,7 +63,7 @@ impl Fragments {
     /// Takes a fragment whose header is sound. Returns the whole packet if it was the last to be missing.
     pub fn add(
         &mut self,
-        now: Time,
+        (now, arrived_at): (Time, Time),
         (peer, vni): (IpAddr, u32),
         fragment: &[u8],
         routes: &Routes,
@@ -76,9 +78,15 @@ impl Fragments {
         self.expire(now, dropped);
         let tenant = routes.longest(vni, ip.source()).and_then(|(_, route)| route.network.named_tenant());
         let key = (peer, vni, tenant, ip.source(), ip.destination(), place.identification);
+        // A switch that wakes from a stall reads together what came seconds apart.
+        if let Some(&serial) =
+            self.serials.get(&key).filter(|it| arrived_at - self.waiting[it].arrived_at >= TIMEOUT)
+        {
+            self.remove(serial).iter().flat_map(|it| &it.pieces).for_each(|_| dropped.count(REASON));
+        }
         let serial = *self.serials.entry(key).or_insert(self.next_serial);
         self.next_serial += 1;
-        let partial = self.waiting.entry(serial).or_insert_with(|| Partial::new(key, now));
+        let partial = self.waiting.entry(serial).or_insert_with(|| Partial::new(key, now, arrived_at));
         let before = partial.cost();
         let added = partial.add(place, ip.ecn(), &fragment[..ip.total_bytes()]);
         self.bytes += partial.cost() - before;
@@ -125,11 +133,12 @@ impl Fragments {
 }
 
 impl Partial {
-    fn new(key: Key, began: Time) -> Self {
+    fn new(key: Key, began: Time, arrived_at: Time) -> Self {
         let (header, pieces) = Default::default();
         Self {
             key,
             began,
+            arrived_at,
             header,
             pieces,
             received_bytes: 0,
@@ -222,7 +231,7 @@ mod tests {
         let (mut fragments, mut dropped) = (Fragments::default(), Tally::default());
         let add = |piece: &Vec<u8>| {
             assert!(fragments.bytes <= MOST_BYTES + (1 << 17));
-            fragments.add(Time::ZERO, PEER, piece, &Routes::default(), &mut dropped)
+            fragments.add(Default::default(), PEER, piece, &Routes::default(), &mut dropped)
         };
         let whole = pieces.into_iter().filter_map(add).collect();
         fragments.expire(Time::ZERO + TIMEOUT, &mut dropped);
@@ -268,12 +277,18 @@ mod tests {
     fn another_peer_cannot_add_to_a_packet() {
         let (pieces, mut fragments, dropped) =
             (pieces(&packet(1, 2000), 1500), Fragments::default(), &mut Tally::default());
-        fragments.add(Time::ZERO, PEER, &pieces[0], &Routes::default(), dropped);
+        fragments.add(Default::default(), PEER, &pieces[0], &Routes::default(), dropped);
         assert_eq!(
-            fragments.add(Time::ZERO, ([127, 0, 0, 2].into(), 1), &pieces[1], &Routes::default(), dropped),
+            fragments.add(
+                Default::default(),
+                ([127, 0, 0, 2].into(), 1),
+                &pieces[1],
+                &Routes::default(),
+                dropped
+            ),
             None
         );
-        assert!(fragments.add(Time::ZERO, PEER, &pieces[1], &Routes::default(), dropped).is_some());
+        assert!(fragments.add(Default::default(), PEER, &pieces[1], &Routes::default(), dropped).is_some());
     }
 
     #[test]

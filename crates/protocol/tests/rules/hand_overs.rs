@@ -6,7 +6,7 @@ use ferry_protocol::{Machine, Switch, Worker};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
 use ferry_wire::packet::build::{IpPacket, Transport};
-use ferry_wire::packet::{Protocol, ip, ipv4};
+use ferry_wire::packet::{Protocol, fragment, ip, ipv4};
 use ferry_wire::{CoordinatorId, NodeId, edge};
 
 use crate::tier::*;
@@ -450,4 +450,37 @@ fn a_worker_that_hears_no_leader_serves_the_next_holder_within_a_minute() {
     bench.change(&after, &[Node::Switch(0), Node::Switch(1)]);
     bench.run(6000);
     bench.assert_serves(NEW, 1, HOST);
+}
+
+#[test]
+fn a_named_tenants_many_removals_do_not_hide_a_hand_over_from_a_worker_that_is_behind() {
+    let [before, after] = nested("tenants");
+    let hosts =
+        Vec::from_iter((0..4097).map(|it| via(&format!("10.1.{}.{}/32", it / 128, it % 128 * 2), OLD)));
+    let large = |count| tenant("large", 5001, &hosts[..count].join(" }, { "));
+    let mut bench = Bench::new(&(before + &large(4097)));
+    let port = bench.open(OLD, 1, HOST).unwrap();
+    bench.change(&(after.clone() + &large(4097)), &[]);
+    bench.change(&(after + &large(1)), &EVERYONE);
+    assert_eq!(bench.reached_at(port), None);
+}
+
+#[test]
+fn a_switch_that_has_stalled_joins_no_fragments_that_came_a_second_apart() {
+    let [source, destination] = [HOST, SERVER].map(|it| it.parse().unwrap());
+    let mut packet =
+        <IpPacket>::to_vec(&IpPacket { source, destination, transport: Transport::Udp, payload: &[7; 1000] });
+    fragment::allow(&mut packet, 0);
+    for (apart, passes) in [(ms(1), 1), (ms(1000), 0)] {
+        let mut bench = Bench::new(&routes("tenants", &[("10.0.0.0/24", OLD)]));
+        let (now, mut arrived_at) = (bench.tier.now + ms(1100), bench.tier.now);
+        fragment::split(&packet, 576, |piece| {
+            let mut datagram = Vec::new();
+            edge::write_vxlan(&mut datagram, 1, edge::GATEWAY_MAC, piece);
+            bench.switches[0].handle_edge(now, arrived_at, ([192, 0, 2, OLD], 9).into(), &datagram);
+            arrived_at = arrived_at + apart;
+        });
+        bench.tier.now = now;
+        assert_eq!(bench.run(20).len(), passes);
+    }
 }

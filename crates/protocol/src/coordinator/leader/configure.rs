@@ -41,6 +41,7 @@ pub fn decide_in(
     }
     cluster.validate_change(config).map_err(|error| error.to_string())?;
     rollout::check_vnis(config, cluster, context.detector)?;
+    rollout::check_removals(context.now, config, cluster, context.detector)?;
     if !terms.force {
         config.check_harmless(old, most_flows(context))?;
     }
