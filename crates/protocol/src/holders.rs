@@ -135,8 +135,11 @@ impl Holders {
     /// The same for a tenant's host in a VNI.
     pub fn has_host_changed_hands(&self, since: Time, vni: u32, host: IpAddr) -> bool {
         let holder = self.holder_at(Time::NEVER, vni, host);
-        self.holder_at(since, vni, host) != holder
-            || holder.and_then(|it| self.lost_at(it, host)) > Some(since)
+        let (former, lost_at) =
+            (self.holder_at(since, vni, host), holder.and_then(|it| self.lost_at(it, host)));
+        // A new backend may answer as soon as its route is announced, before this node has it in force.
+        let is_new_backend = (former, holder, lost_at) == (None, Some(Network::BACKENDS), None);
+        former != holder && !is_new_backend || lost_at > Some(since)
     }
 
     fn holder_at(&self, time: Time, vni: u32, host: IpAddr) -> Option<Network> {
