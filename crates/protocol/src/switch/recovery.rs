@@ -62,9 +62,11 @@ impl Recovery {
         is_ours.then_some(file).and_then(Self::after)
     }
 
-    /// Goes on with a worker's table. The switch may have joined again since its file was written.
+    /// Goes on with a worker's table. The switch may have joined again since its file was written. One that has missed
+    /// a configuration waits for a leader.
     fn with_table(mut self, id: SwitchId, own: &Applicant, table: RoutingTable) -> Option<Self> {
-        let incarnation = table.switch(id)?.incarnation;
+        let incarnation =
+            table.switch(id).filter(|_| table.configured == self.file.table.configured)?.incarnation;
         if incarnation != self.file.incarnation.as_listed() {
             return Self::new(id, own, TableFile { table, incarnation });
         }
