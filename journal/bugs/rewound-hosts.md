@@ -27,8 +27,6 @@ And no switch revives a worker whose table is no newer, and that has yet inherit
 
 ## Cost
 With no leader and a silent worker, a switch renews leases after 1.1 s and is ready after 2.8 s, where both took 0.65 s. It stays unready while it hears neither most instances nor one with a lease. A worker encodes its table on its packet thread, once, if a switch needs it.
-A switch whose file lacks a configuration still waits for a leader, as before. So if that has changed since the snapshots, all traffic stops until the log is restored. To take it from the workers was tried, and worked in a race.
-It was undone because in seed 2334 such a switch then carried a repeated SYN that was reset, probably for a backend whose return the witnesses had not stored.
 Workers of format 7 answer no query. Among those a switch always takes the longer time, and waits for a leader if its file is behind.
 
 ## Tests

@@ -215,7 +215,6 @@ fn the_seed_in_which_a_heavy_senders_slot_is_parked_passes() {
     assert_eq!(run(PARKED_HEAVY_SENDER, None, Detail::Nothing).verdict, Ok(()));
 }
 
-/// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/decisions/simulator.md lists.
 #[test]
 fn a_sample_of_wider_seeds_passes() {
     use Wider::{Queries, ReusedPorts, TimedSuccessors};

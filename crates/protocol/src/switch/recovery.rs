@@ -62,11 +62,9 @@ impl Recovery {
         is_ours.then_some(file).and_then(Self::after)
     }
 
-    /// Goes on with a worker's table. The switch may have joined again since its file was written. One that has missed
-    /// a configuration waits for a leader.
+    /// Goes on with a worker's table. The switch may have joined again since its file was written.
     fn with_table(mut self, id: SwitchId, own: &Applicant, table: RoutingTable) -> Option<Self> {
-        let incarnation =
-            table.switch(id).filter(|_| table.configured == self.file.table.configured)?.incarnation;
+        let incarnation = table.switch(id)?.incarnation;
         if incarnation != self.file.incarnation.as_listed() {
             return Self::new(id, own, TableFile { table, incarnation });
         }

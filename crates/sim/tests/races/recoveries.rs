@@ -75,12 +75,17 @@ fn a_switch_that_was_forgotten_while_it_was_down_takes_no_packet() {
     script.end();
 }
 
-/// It would steer the new address's packets to the wrong slots.
+/// By its file it would steer the new address's packets to the wrong slots.
 #[test]
-fn nor_does_one_that_has_missed_a_configuration() {
+fn nor_does_one_that_has_missed_a_configuration_until_it_has_that() {
     let mut script = Script::new();
     script.now(&SWITCHES[..1], Harm::Crash, s(2)).configure(upkeep::add_address).wait(s(1));
-    assert!(!has_a_life(script.now(&CONTROL_PLANE, Harm::Crash, s(60)).wait(s(5)), 0));
+    let configured = script.now(&CONTROL_PLANE, Harm::Crash, s(60)).world.cluster().table.configured;
+    for _ in 0..5000 {
+        script.wait(ms(1));
+        assert!(!has_a_life(&script, 0) || script.counter(SWITCHES[0], "table_version") >= configured);
+    }
+    assert!(passes_through(&mut script, 0, 0));
     script.end();
 }
 
@@ -178,16 +183,26 @@ fn nor_if_it_starts_from_an_old_copy_of_the_disk() {
     script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
 }
 
-// Known issue: journal/bugs/replaced-recovery.md
-#[test]
-#[should_panic(expected = "NothingLost")]
-fn nor_if_it_starts_from_an_old_copy_and_hears_no_leader() {
+/// The disks have been stalled for this long when the switch first crashes.
+fn crashes_twice_and_has_an_old_copy_and_no_leader(stalled_for: Duration) {
     let mut script = Script::new();
     let files = script.world.copy_switch_disk(SwitchId(0));
-    script.stall_disks(&[1, 2], s(4));
+    script.stall_disks(&[1, 2], s(4) + stalled_for).wait(stalled_for);
     script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(1));
     script.now(&SWITCHES[..1], cut(&COORDINATORS), s(5)).restart_with(0, files, ms(10)).wait(ms(2500));
     script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
+}
+
+#[test]
+fn nor_if_it_starts_from_an_old_copy_and_hears_no_leader() {
+    crashes_twice_and_has_an_old_copy_and_no_leader(s(2));
+}
+
+// Known issue: journal/bugs/replaced-recovery.md
+#[test]
+#[should_panic(expected = "NothingLost")]
+fn nor_if_besides_the_disks_have_only_just_stalled() {
+    crashes_twice_and_has_an_old_copy_and_no_leader(Duration::ZERO);
 }
 
 /// The tables are gone from their disks, so none can recover. Each first tells its position while the others are out of reach.
