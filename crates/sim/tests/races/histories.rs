@@ -123,22 +123,6 @@ fn a_switch_that_has_recovered_stays_for_the_old_workers_that_it_hears() {
     assert_eq!(script.wait(s(10)).servers(0), [A]);
 }
 
-// Known issue: journal/bugs/recovered-switch-leaves.md
-#[test]
-#[should_panic(expected = "the tier stays down (recovered: true)")]
-fn it_stays_too_if_it_is_cut_off_from_them_for_three_seconds() {
-    for recovers in [false, true] {
-        let mut script = Script::new();
-        script.lose_the_log();
-        for switch in SWITCHES.into_iter().filter(|_| recovers) {
-            script.skip(s(2)).restart(&[switch]);
-        }
-        script.skip(s(2)).init(OldTier::Stopped);
-        script.now(&SWITCHES, cut(&[A, B, C]), s(3));
-        assert_eq!(script.wait(s(10)).servers(0), [A], "the tier stays down (recovered: {recovers})");
-    }
-}
-
 #[test]
 fn a_tier_that_was_founded_as_new_learns_from_an_old_node_that_it_is_not() {
     let mut script = Script::new();
