@@ -26,5 +26,5 @@ The checker follows the log and redirects, but not parking, so it takes all of t
 None was tried. The checker could count a parked slot's packets on the link where they wait.
 
 ## Tests
-None shows it. A switch recovers in that seed, so [catching up](rewound-hosts.md) has sent it down another path, and it passes by chance. Nothing was done about this bug.
-It showed in one of 2,000 seeds, so a long run of `simulate seeds 20000 --from 1000001900000000` may find another.
+Expected to fail: `the_seed_in_which_a_heavy_senders_slot_is_parked_passes` in `crates/sim/tests/seeds.rs`.
+`every_overloads_queue_is_short` leaves this seed to that test.

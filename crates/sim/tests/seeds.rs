@@ -191,7 +191,7 @@ fn a_sample_of_seeds_that_overload_workers_passes() {
     );
 }
 
-/// Two seeds of the next test's sample have met open bugs. Each is judged by a test of its own.
+/// Two seeds of the next test's sample meet open bugs. Each is judged by a marked test of its own.
 const MOVE_INTO_OVERLOAD: u64 = OVERLOAD_FROM + 962;
 const PARKED_HEAVY_SENDER: u64 = ON_RINGS + OVERLOAD_FROM + 422;
 
@@ -211,11 +211,20 @@ fn the_seed_in_which_a_long_hold_ends_at_a_worker_with_no_room_passes() {
     run_known_delay(MOVE_INTO_OVERLOAD, 2, us(50_529), "a move's backlog was served too late");
 }
 
+// Known issue: journal/bugs/parked-heavy-sender.md
 #[test]
+#[should_panic(expected = "light senders were shed and a parked heavy one was not")]
 fn the_seed_in_which_a_heavy_senders_slot_is_parked_passes() {
-    assert_eq!(run(PARKED_HEAVY_SENDER, None, Detail::Nothing).verdict, Ok(()));
+    if let Err(violation) = run(PARKED_HEAVY_SENDER, None, Detail::Nothing).verdict {
+        assert_breaks_only(&violation, Promise::FairShedding);
+        let rest = violation.what.strip_prefix("light senders lost ");
+        let excess = rest.and_then(|it| it.split(' ').next()?.parse::<u32>().ok());
+        assert!(excess.is_some_and(|packets| packets <= 827), "{violation}");
+        panic!("light senders were shed and a parked heavy one was not: {violation}");
+    }
 }
 
+/// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/decisions/simulator.md lists.
 #[test]
 fn a_sample_of_wider_seeds_passes() {
     use Wider::{Queries, ReusedPorts, TimedSuccessors};
