@@ -1,10 +1,10 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D47"]
+breaks = []
 harm = "lost packets"
 summary = "A fenced instance loses its connections even if it returns before its slots have gone to another."
-when = "An instance is cut off for over 2.2 s while others are not, and the log or most switches fail in the milliseconds between its fence and its successors, or most witnesses' disks fail in the 2 s before."
+when = "An instance is cut off for over 2.2 s while others are not, and the log or most switches fail in the milliseconds between its fence and its successors."
 effect = "Its connections are reset, though it may be back before its slots have gone to another."
 remedy = "None: clients connect again."
 +++
@@ -17,8 +17,6 @@ They are further apart if the log or the witnesses fail just then, and up to a l
 
 ## A fix
 A record that takes a fence back, while no successor has been named. [The decision](../decisions/outages.md) lists what rests on a fence being final: a move's destination discards its copy, the switches close the link, and the expiry counts on no later renewal. It has not been built.
-
-[unstored-fence](unstored-fence.md) and [second-blip](second-blip.md) were two ways into it, and are mended.
 
 ## Tests
 - Expected to fail: `a_worker_that_returns_between_its_fence_and_its_successors_keeps_its_flows` in `crates/sim/tests/races/outages.rs`

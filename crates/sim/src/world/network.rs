@@ -37,14 +37,6 @@ impl World {
                     if !self.fits(id, to.node, payload.len() + IPV4_UDP_AND_SEAL_BYTES) {
                         continue;
                     }
-                    // A worker that is cut off sends these in vain. They draw no dice, so that they change the course of no seed.
-                    if to == Peer::any_life_of(to.node)
-                        && self.cut(id.into(), to.node.into(), Medium::Datagrams).is_some()
-                    {
-                        continue;
-                    }
-                    let incarnation =
-                        if to == Peer::any_life_of(to.node) { to.incarnation } else { incarnation };
                     let input = Input::Datagram {
                         identity,
                         from: Peer { node: id, incarnation },

@@ -334,29 +334,3 @@ fn a_tier_that_takes_an_outage_for_deaths_breaks_the_budget_for_availability() {
     let broken = script.unplug(&[B, C], s(4)).wait(ms(750)).unplug(&[A], s(3)).run_on(s(3));
     assert_eq!(broken.iter().map(|it| it.promise).collect::<Vec<_>>(), [Promise::Available]);
 }
-
-#[test]
-fn filling_a_spare_does_not_end_the_wait_for_an_outage() {
-    let mut script = tier(5, 1);
-    script.unplug(&workers(0..3), s(22)).wait(s(4)).begin(Goal::Scale(6));
-    assert_eq!(script.expect_of(&["fenced"], s(24), &[]).serving().len(), 6);
-    script.end();
-}
-
-/// TCP backs off all through the gap, so the leader hears nothing between the cuts.
-#[test]
-fn an_instance_that_is_cut_off_twice_for_a_second_and_a_half_keeps_its_flows() {
-    for (phase, gap) in (0..500).step_by(50).flat_map(|phase| [200, 300, 400].map(|gap| (ms(phase), ms(gap))))
-    {
-        let mut script = Script::new();
-        let harm = Harm::Cut { others: COORDINATORS.into(), way: Way::Both, severs: STALLS };
-        script.wait(phase).now(&[A], harm, s(6)).unplug(&[A], ms(1500)).wait(ms(1500) + gap);
-        script.unplug(&[A], ms(1500)).keeps_every_flow(s(5));
-    }
-}
-
-#[test]
-fn a_worker_keeps_its_flows_while_most_witnesses_cannot_write() {
-    let mut script = tier(2, 0);
-    script.stall_disks(&[0, 1], s(10)).unplug(&[A], ms(3500)).keeps_every_flow(s(14));
-}

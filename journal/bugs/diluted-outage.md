@@ -1,21 +1,0 @@
-+++
-status = "mended"
-+++
-
-# diluted-outage: a scale during an outage ends the connections of instances that never died
-
-## How it showed
-An independent test cut three of five instances off for 22 s, and ran `ferry scale 6`. All three were fenced after 14 s, and 70 of 120 connections were reset. The autoscaler can do the same.
-
-## Cause
-A switch compared the silent instances with those that served at the moment. Three of six is no outage, so the grace began though nobody had returned.
-
-## Fix
-An outage goes on while it is one among the instances as they were when it began.
-
-## Cost
-If those instances have really died, filling spares no longer shortens the 30 s.
-
-## Tests
-- `filling_a_spare_does_not_end_the_wait_for_an_outage` in `crates/sim/tests/races/outages.rs`
-- `spares_that_join_or_are_filled_do_not_end_an_outage` in `crates/protocol/src/outage/missing.rs`

@@ -1,21 +1,0 @@
-+++
-status = "mended"
-+++
-
-# recovered-old-build: an upgrade is finalized over a switch that runs the old build
-
-## How it showed
-In an independent test a switch was rolled back in a second with no leader. `ferry upgrade finalize` then succeeded, and the switch took no further table. With two such switches of three, a dead instance got no successor.
-
-## Cause
-A recovered switch took over its predecessor's entry in the table, formats included. And a node stopped in silence at a format that it lacked.
-
-## Fix
-A build that lacks the newest format in its entry does not recover, and joins afresh. Any switch or worker that meets a format which it lacks says why, and exits.
-
-## Cost
-Such a switch needs a leader. A rollback to a build of format 7 keeps the bug, since the mistake is that build's.
-
-## Tests
-- `a_build_that_was_rolled_back_does_not_take_the_place_of_the_newer_one` in `crates/sim/tests/races/old_copies.rs`
-- `a_switch_that_meets_a_format_which_it_lacks_says_so_and_exits` in `crates/protocol/tests/rules/ingress.rs`
