@@ -21,7 +21,7 @@ during an upgrade. The old replay stays only to read records that such a build h
 
 Monday's backup is restored, and then Friday's. The survivors now run Monday's configuration, which lacks a tenant that was added on Tuesday. Was it removed,
 or only left out? So a restored table keeps the holdings that the first comparison saw and its configuration lacks, up to 16,384.
-Beyond that, and while format 7 is active, the second restore withholds those hosts, and says so.
+Beyond that the second restore withholds those hosts, and says so. A table that [remembers nothing](../bugs/wrong-backup-first.md) counts only for its own removals.
 
 A node that has been cut off since before the backup would make every later route look removed. So the log notes how far it knows each earlier history, and ignores older tables.
 

@@ -15,7 +15,7 @@ use siphasher::sip::SipHasher13;
 use crate::config::{
     Backend, BackendState, Edge, FormerPort, PortRole, Route, ServicePort, Vip, VipId, VipProtocol,
 };
-use crate::table::{MAX_RETIRED_VIPS, RoutingTable};
+use crate::table::{MAX_RETIRED_VIPS, RoutingTable, Version};
 use crate::tenant::{DEFAULT_NAME, Named, Tenant, TenantRoute};
 use crate::{Config, Side, TenantId};
 
@@ -52,6 +52,8 @@ pub type Holdings = BTreeMap<Resource, Holder>;
 /// What a restored table takes over from a survivor's, beside the configuration.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Remains {
+    #[serde(default)]
+    knows: BTreeMap<u64, Version>,
     left_out: Vec<(Resource, Holder)>,
     /// Their clients and backends may still be sending, as after a removal.
     vips: Vec<SocketAddr>,
@@ -143,14 +145,20 @@ impl Config {
         all
     }
 
-    /// The holdings of the tenants that were added after this one.
-    pub fn holdings_after(&self, last: TenantId) -> Holdings {
-        let is_later = |name: &String| self.tenants.get(name).is_some_and(|named| named.id > last);
-        self.holdings()
-            .into_iter()
-            .filter(|(_, holder)| holder.tenant.as_ref().is_some_and(is_later))
-            .collect()
+    /// A digest of each holding, by which [`Self::holdings_since`] finds the later ones.
+    pub fn holding_digests(&self) -> BTreeSet<u64> {
+        self.holdings().iter().map(digest).collect()
     }
+
+    pub fn holdings_since(&self, digests: &BTreeSet<u64>) -> Holdings {
+        let mut all = self.holdings();
+        all.retain(|resource, holder| !digests.contains(&digest((resource, holder))));
+        all
+    }
+}
+
+fn digest((resource, holder): (&Resource, &Holder)) -> u64 {
+    mark(&(resource, &holder.tenant, &holder.marks))
 }
 
 impl RoutingTable {
@@ -211,10 +219,15 @@ impl RoutingTable {
             (!is_listed).then_some(FormerPort(port, protocol, None))
         });
         let vips = self.retired_vips.iter().copied().chain(self.config.vips.iter().map(|vip| vip.address));
-        Remains { left_out: left_out.collect(), vips: vips.collect(), ports: ports.collect() }
+        let mut knows = self.knows.clone();
+        knows.insert(self.identity.history, self.configured);
+        Remains { knows, left_out: left_out.collect(), vips: vips.collect(), ports: ports.collect() }
     }
 
     pub(crate) fn take_remains(&mut self, remains: &Remains) {
+        for (&history, &version) in &remains.knows {
+            self.knows.entry(history).and_modify(|it| *it = version.max(*it)).or_insert(version);
+        }
         self.left_out = remains.left_out.clone();
         let Config { edge, tenants, .. } = self.config.clone();
         self.forget_left_out(edge.hosts().chain(tenants.iter().flat_map(|it| it.tenant.hosts())));
@@ -231,6 +244,6 @@ impl RoutingTable {
 impl Remains {
     /// For a tier that has flows already. To steer their ports in another way would remap them.
     pub fn without_ports(self) -> Self {
-        Self { left_out: self.left_out, ..Self::default() }
+        Self { knows: self.knows, left_out: self.left_out, ..Self::default() }
     }
 }

@@ -33,7 +33,10 @@ impl Config {
             let Some(service) = services(&vip).into_iter().find(has_changed_hands) else { continue };
             // It may be the same service on new servers, so it stays open if the configuration has room for them.
             self.vips[at].backends.clone_from(&latest[&service].backends);
-            if latest[&service].tenant == vip.tenant && self.validate_vips().is_ok() {
+            // Each of its protocols may have gone to another.
+            let is_whole =
+                services(&vip).iter().filter_map(|it| latest.get(it)).all(|it| it.is(&latest[&service]));
+            if is_whole && latest[&service].tenant == vip.tenant && self.validate_vips().is_ok() {
                 lines.push(format!(
                     "withheld: the backends of {}, which keeps those that replaced them",
                     vip.id()
@@ -43,7 +46,7 @@ impl Config {
                 let serving = self.vips[at].backends.iter_mut().filter(|it| it.takes_new_connections());
                 serving.for_each(|backend| backend.state = BackendState::Draining);
                 lines.push(format!(
-                    "withheld: the backends of {} drain, since it has another tenant",
+                    "withheld: the backends of {} drain, since it has changed hands",
                     vip.id()
                 ));
             }

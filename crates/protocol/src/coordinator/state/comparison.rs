@@ -3,14 +3,14 @@
 //! The backup's configuration comes back, but for what has [changed hands](ferry_wire::holding) since. The leader logs the
 //! result as an ordinary change, which lists every difference for the operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use ferry_wire::Config;
 use ferry_wire::api::ConfigChange;
 use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::problems::{Problem, Severity};
 use ferry_wire::table::{RoutingTable, Version};
-use ferry_wire::{Config, TenantId};
 use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
@@ -26,8 +26,12 @@ const SHOWN_FOR_US: u64 = 86_400_000_000;
 pub struct Restored {
     /// For each earlier history, the version up to which the backup or a comparison has accounted for its changes.
     pub(super) known: BTreeMap<u64, Version>,
-    /// The last tenant of the backup's.
-    pub(super) last_tenant: TenantId,
+    /// The backup's history, and the version in which its configuration last changed.
+    #[serde(default)]
+    pub(super) backup: (u64, Version),
+    /// A digest of each of the backup's holdings, until the slots are dealt out.
+    #[serde(default)]
+    pub(super) holdings: BTreeSet<u64>,
     /// Whether an operator has changed the configuration since.
     pub(super) is_edited: bool,
 }
@@ -58,6 +62,7 @@ impl ClusterState {
             (Some(restored), &Record::Compared { history, configured, .. }) => {
                 restored.known.insert(history, configured);
             }
+            (Some(restored), Record::Inherited { .. }) => restored.holdings.clear(),
             _ => {}
         }
     }
@@ -65,10 +70,26 @@ impl ClusterState {
     /// The records, for a batch of their own, that put `backup` in force without what has changed hands by the survivor's table.
     pub fn compare(&self, backup: &Config, survivor: &RoutingTable, unix_us: u64) -> Vec<Record> {
         let (mut wanted, mut latest) = (backup.clone(), survivor.latest_holdings(backup));
-        latest.extend(self.restored.iter().flat_map(|it| backup.holdings_after(it.last_tenant)));
+        // What an operator has given out since the restore is later than anything that the survivor knows.
+        let edited = self.restored.iter().filter(|it| it.is_edited);
+        latest.extend(edited.flat_map(|it| backup.holdings_since(&it.holdings)));
+        // It was itself restored from an older backup, and does not know this one's changes. Only its own removals count.
+        let is_older =
+            self.restored.as_ref().is_some_and(|&Restored { backup: (history, configured), .. }| {
+                let is_restored = ![history, survivor.identity.tier].contains(&survivor.identity.history);
+                is_restored && survivor.knows.get(&history).is_none_or(|&known| known < configured)
+            });
         // A tier that serves, and that an operator has changed, knows better than a node that has been cut off all that time.
         let is_superseded = self.is_dealt_out() && self.is_edited_since_restore();
-        let mut lines = if is_superseded { Vec::new() } else { wanted.withhold(&latest) };
+        let mut lines = if is_superseded {
+            Vec::new()
+        } else if is_older {
+            latest.clear();
+            let losses = Predecessor::from(survivor).lost_hosts.into_iter();
+            wanted.withhold_losses(losses.map(|(_, name, prefix)| (name, prefix)))
+        } else {
+            wanted.withhold(&latest)
+        };
         let pools = [self.config(), &survivor.config].into_iter().flat_map(|it| &it.public);
         lines.extend(wanted.adopt_addresses(pools.map(|it| it.address)));
         lines.extend(survivor.config.differences(backup).iter().map(|it| format!("not restored: {it}")));

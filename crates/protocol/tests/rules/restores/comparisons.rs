@@ -1,6 +1,7 @@
 //! A restore compares its backup with the table of a node that outlived the log.
 
 use ferry_protocol::ClusterState;
+use ferry_wire::api::ConfigChange;
 use ferry_wire::config::{PublicAddress, Route};
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::tenant::{Tenant, TenantRoute};
@@ -123,6 +124,34 @@ fn a_node_that_was_cut_off_before_the_backup_takes_nothing_from_it() {
     assert_eq!(restore(&backup, &stale).config(), backup.config());
 }
 
+#[test]
+fn a_tier_that_was_restored_from_too_old_a_backup_takes_nothing_from_the_newest() {
+    for old in [founded(""), ClusterState::new(1, config(""))] {
+        let mut newest = old.clone();
+        set(&mut newest, "acme", tenant(50, &["10.1.0.0/24"]));
+        let mistaken = old.restore(7, &Predecessor::default(), 0);
+        let mut restored = newest.clone().restore(8, &Predecessor::default(), 0);
+        restored
+            .compare(newest.config(), &mistaken.table, 0)
+            .iter()
+            .for_each(|record| restored.apply(record, 0));
+        assert_eq!(restored.config(), newest.config());
+    }
+}
+
+#[test]
+fn a_change_that_is_confirmed_before_a_survivor_is_heard_stays() {
+    let mut lost = founded("");
+    set(&mut lost, "acme", tenant(50, &["10.1.0.0/24"]));
+    let mut restored = lost.clone().restore(7, &Predecessor::default(), 0);
+    set(&mut lost, "acme", tenant(50, &[]));
+    set(&mut restored, "acme", tenant(50, &["10.1.0.0/24", "10.2.0.0/24"]));
+    let change = ConfigChange { unix_us: 0, author: None, replaced: String::new(), differences: Vec::new() };
+    restored.apply(&Record::Revised(change), 0);
+    restored.compare(restored.config(), &lost.table, 0).iter().for_each(|record| restored.apply(record, 0));
+    assert_eq!(["10.1.0.5", "10.2.0.5"].map(|host| holder(&restored, 50, host).is_some()), [false, true]);
+}
+
 const VIP: &str = "[[vips]]\naddress = '198.51.100.1:80'\nbackends = [{ address = '172.16.0.2:80' }]";
 
 #[test]
@@ -143,6 +172,31 @@ fn a_vip_whose_backends_have_all_been_replaced_does_not_lead_to_the_old_ones() {
     let (backup, mut lost) = (founded(VIP), founded(VIP));
     edit(&mut lost, |config| config.vips[0].backends[0].address = "172.16.0.9:80".parse().unwrap());
     assert_eq!(restore(&backup, &lost).table.config.vips, lost.config().vips);
+}
+
+#[test]
+fn a_vip_of_which_one_protocol_has_gone_to_another_tenant_takes_no_new_connection() {
+    let (backup, mut lost) = (founded(VIP), founded(VIP));
+    let tcp = VIP.replace("172.16.0.2", "172.16.0.9");
+    let split = config(&format!("{tcp}\nprotocol = 'tcp'\n{VIP}\nprotocol = 'udp'\ntenant = 'default'")).vips;
+    edit(&mut lost, |config| config.vips = split);
+    assert!(!restore(&backup, &lost).table.config.vips[0].backends[0].takes_new_connections());
+}
+
+// Known issue: journal/bugs/reused-backend.md
+#[test]
+#[should_panic(expected = "it leads to the other VIP's host")]
+fn a_backend_that_has_gone_to_another_vip_does_not_come_back() {
+    let backup = founded(&VIP.replace("}]", "}, { address = '172.16.0.3:80' }]"));
+    let other = VIP.replace("100.1", "100.2").replace("16.0.2", "16.0.3");
+    let mut lost = backup.clone();
+    edit(&mut lost, |it| it.vips = config(&format!("{VIP}\n{other}")).vips);
+    let backends = restore(&backup, &lost).table.config.vips.remove(0).backends;
+    assert_eq!(
+        backends.iter().filter(|it| it.takes_new_connections()).count(),
+        1,
+        "it leads to the other VIP's host"
+    );
 }
 
 #[test]

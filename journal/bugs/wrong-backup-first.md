@@ -1,0 +1,22 @@
++++
+status = "mended"
++++
+
+# wrong-backup-first: a mistaken restore spoiled the right one
+
+## How it showed
+
+An independent test of [the comparison](../decisions/restore-comparison.md) restarted every node, restored an old backup, and then the newest. The newest lost its later routes. No release had this.
+
+## Cause
+
+The nodes ran the old backup's configuration, and were taken to know better than the newest.
+
+## Fix
+
+A table now says how far it knows each earlier history. If it lacks changes of the backup's, only the hosts that named tenants have lost in its own history are withheld. Its other differences are only listed.
+A restored table of format 7 says nothing of earlier histories, and is treated in the same way. There the fault had needed no restart.
+
+## Tests
+
+- `a_tier_that_was_restored_from_too_old_a_backup_takes_nothing_from_the_newest` in `crates/protocol/tests/rules/restores/comparisons.rs`
