@@ -31,7 +31,7 @@ impl NeighbourWatch {
         let (mut has_lost, mut notice) = (false, [0; STATE_AT + 2]);
         loop {
             match self.0.read(&mut notice) {
-                Ok(_) => has_lost |= tells_of_loss(&notice),
+                Ok(length) => has_lost |= length == notice.len() && tells_of_loss(&notice),
                 // Any other error means that notices were dropped.
                 Err(error) => return has_lost || error.kind() != io::ErrorKind::WouldBlock,
             }
