@@ -106,15 +106,3 @@ fn folded_product(a: u64, b: u64) -> u64 {
 pub fn scale(hash: u64, count: u64) -> u64 {
     ((u128::from(hash) * u128::from(count)) >> 64) as u64
 }
-
-/// Jump consistent hashing (Lamping and Veach, 2014): a position below `count`, which changes only to the new one when `count` grows.
-pub fn jump(mut hash: u64, count: usize) -> usize {
-    let mut position = 0;
-    loop {
-        hash = hash.wrapping_mul(2_862_933_555_777_941_757).wrapping_add(1);
-        match ((position + 1) << 31) / ((hash >> 33) + 1) {
-            next if next < count as u64 => position = next,
-            _ => return position as usize,
-        }
-    }
-}

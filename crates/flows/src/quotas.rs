@@ -6,6 +6,7 @@
 //! The counts do not move with a slot, and take no memory for each flow. Instead a worker counts its records again about once
 //! a second, and follows the flows that open and end in between. So a count is exact, except just after slots have come or gone.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferry_wire::tenant::{Named, Usage};
@@ -13,6 +14,12 @@ use ferry_wire::{SlotId, TenantId, Time};
 use foldhash::HashMap;
 
 use crate::Discard;
+use crate::record::Flow;
+
+/// An attempt that has waited this long inside the tier is part of a backlog, which leaves faster than it came.
+const BACKLOG_FROM: Duration = Duration::from_millis(100);
+/// For so many seconds it is remembered how many attempts were admitted in each.
+const REMEMBERED_S: i64 = 10;
 
 /// One worker's counts.
 #[derive(Clone, Debug, Default)]
@@ -24,7 +31,7 @@ pub struct Quotas {
     parts: [f64; 2],
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Account {
     ports: u32,
     /// Those in the slots that have been counted again.
@@ -33,6 +40,10 @@ struct Account {
     refused: u32,
     /// When its bucket of attempts is full again.
     full_at: Time,
+    /// How long one token took to come back, when that was worked out.
+    refill: Duration,
+    /// By the second in which they reached the tier.
+    admitted: BTreeMap<i64, u32>,
 }
 
 impl Quotas {
@@ -41,14 +52,20 @@ impl Quotas {
         self.parts[1] = self.parts[1].max(part);
     }
 
-    /// Counts an attempt to open a flow, and says whether it may go on.
-    pub(crate) fn admit(&mut self, named: &Named, needs_port: bool, now: Time) -> Result<(), Discard> {
+    /// Counts an attempt to open a flow, and says whether it may go on. Its packet has been in the tier for `age`.
+    pub(crate) fn admit(
+        &mut self,
+        named: &Named,
+        needs_port: bool,
+        now: Time,
+        age: Duration,
+    ) -> Result<(), Discard> {
         let part = Some(self.parts[0].max(self.parts[1])).filter(|&part| part > 0.0).unwrap_or(1.0);
         let account = self.accounts.entry(named.id).or_default();
         let verdict = if named
             .tenant
             .max_new_flows_per_s
-            .is_some_and(|quota| !account.take_attempt(quota, part, now))
+            .is_some_and(|quota| !account.take_attempt(quota, part, now, age))
         {
             Err(Discard::RateQuota)
         } else if needs_port
@@ -63,7 +80,8 @@ impl Quotas {
     }
 
     /// A flow has opened, with 1, or ended, with -1.
-    pub(crate) fn note_port(&mut self, slot: SlotId, tenant: TenantId, change: i32) {
+    pub(crate) fn note_port(&mut self, slot: SlotId, flow: &Flow, change: i32) {
+        let Some(tenant) = flow.inside().named_tenant().filter(|_| flow.kind.is_nat()) else { return };
         let account = self.accounts.entry(tenant).or_default();
         account.ports = account.ports.saturating_add_signed(change);
         if slot < self.next_slot {
@@ -82,7 +100,8 @@ impl Quotas {
     pub fn finish_count(&mut self, now: Time) {
         self.accounts.retain(|_, account| {
             account.ports = std::mem::take(&mut account.recounted);
-            account.ports > 0 || account.refused > 0 || account.full_at > now
+            account.admitted.retain(|&at, _| at > second(now, Duration::ZERO) - REMEMBERED_S);
+            !account.admitted.is_empty() || account.ports > 0 || account.refused > 0 || account.full_at > now
         });
         (self.next_slot, self.parts) = (SlotId(0), [self.parts[1], 0.0]);
     }
@@ -101,9 +120,27 @@ impl Quotas {
 }
 
 impl Account {
-    /// A token bucket that holds a second's [`allowance`].
-    fn take_attempt(&mut self, quota: u32, part: f64, now: Time) -> bool {
+    /// The backlogs of several switches come in no order, so each of their attempts counts in the second in which it arrived.
+    fn take_attempt(&mut self, quota: u32, part: f64, now: Time, age: Duration) -> bool {
+        let arrived = second(now, age);
+        let fits = if age < BACKLOG_FROM {
+            self.take_token(quota, part, now)
+        } else {
+            self.admitted.get(&arrived).copied().unwrap_or(0) < allowance(quota, part)
+        };
+        *self.admitted.entry(arrived).or_default() += u32::from(fits);
+        fits
+    }
+
+    /// From a bucket that holds a second's [`allowance`].
+    fn take_token(&mut self, quota: u32, part: f64, now: Time) -> bool {
         let Ok(refill) = Duration::try_from_secs_f64(1.0 / (f64::from(quota) * part)) else { return false };
+        let before = std::mem::replace(&mut self.refill, refill);
+        if before != refill && self.full_at > now {
+            // The tokens that are missing come back at the new rate.
+            let missing = (self.full_at - now).div_duration_f64(before).min(allowance(quota, part).into());
+            self.full_at = now + refill.mul_f64(missing);
+        }
         let full_at = self.full_at.max(now) + refill;
         let has_token = full_at - now <= refill * allowance(quota, part);
         if has_token {
@@ -111,6 +148,10 @@ impl Account {
         }
         has_token
     }
+}
+
+fn second(now: Time, age: Duration) -> i64 {
+    ((now - Time::ZERO).as_secs_f64() - age.as_secs_f64()).floor() as i64
 }
 
 /// How much of a quota a worker with this `part` of the slots allows. The margin is three standard deviations of the

@@ -29,8 +29,7 @@ pub struct Removals {
     /// The translated flows from an inside host's port.
     source_ports: BTreeMap<(Network, SocketAddr, Kind), Version>,
     public_ports: BTreeMap<SocketAddr, Version>,
-    /// By network and prefix, the one in front of the other.
-    hosts: PrefixMap<(u64, u8), Version>,
+    hosts: HashMap<Network, PrefixMap<Ipv4Net, Version>>,
     ipv6_hosts: HashMap<Network, PrefixMap<Ipv6Net, Version>>,
 }
 
@@ -71,7 +70,7 @@ impl Removals {
 
     fn add_hosts(&mut self, network: Network, prefix: IpNet, version: Version) {
         match prefix {
-            IpNet::V4(prefix) => self.hosts.insert(key(network, prefix), version),
+            IpNet::V4(prefix) => self.hosts.entry(network).or_default().insert(prefix, version),
             IpNet::V6(prefix) => self.ipv6_hosts.entry(network).or_default().insert(prefix, version),
         };
     }
@@ -99,7 +98,9 @@ impl Removals {
     pub fn took_route(&self, network: Network, host: IpAddr, after: Version) -> bool {
         let is_later = |&version: &Version| version > after;
         match host {
-            IpAddr::V4(host) => self.hosts.cover_values(&key(network, host.into())).any(is_later),
+            IpAddr::V4(host) => {
+                self.hosts.get(&network).is_some_and(|it| it.cover_values(&host.into()).any(is_later))
+            }
             IpAddr::V6(host) => {
                 self.ipv6_hosts.get(&network).is_some_and(|it| it.cover_values(&host.into()).any(is_later))
             }
@@ -109,8 +110,4 @@ impl Removals {
 
 fn kinds(protocol: VipProtocol, way: Way) -> impl Iterator<Item = Kind> {
     protocol.each().iter().map(move |&protocol| Kind::new(protocol, way))
-}
-
-fn key(network: Network, prefix: Ipv4Net) -> (u64, u8) {
-    (u64::from(network.0) << 32 | u64::from(prefix.network().to_bits()), 32 + prefix.prefix_len())
 }

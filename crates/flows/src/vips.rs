@@ -1,10 +1,11 @@
 //! The VIPs, in the shape that a new connection needs them.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
-use ferry_wire::config::{Affinity, BackendId, BackendState, Vip, VipId, VipProtocol};
-use ferry_wire::{Config, Network};
+use ferry_wire::config::{Affinity, Backend, BackendId, BackendState, Vip, VipId, VipProtocol};
+use ferry_wire::{Config, Network, SlotId};
 use foldhash::{HashMap, HashSet};
 
 use crate::aliases::Aliases;
@@ -35,7 +36,7 @@ pub struct Service {
     /// Those that would, but for their health checks.
     down: Vec<SocketAddr>,
     pub affinity: Affinity,
-    pub max_flows_per_slot: Option<u64>,
+    pub max_flows: Option<u64>,
 }
 
 impl Vips {
@@ -144,14 +145,18 @@ fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, N
 
 impl Service {
     fn new(vip: &Vip, kind: Kind, config: &Config, hasher: &Hasher) -> Self {
-        let listed: BTreeSet<_> = vip.backends.iter().map(|backend| backend.address).collect();
-        // With affinity a backend goes by its host, and by its position among that host's backends. So a service's two
+        // The heaviest of a host comes first, so that its ports' numbers matter only among equals.
+        let rank =
+            |backend: &Backend| (backend.address.ip(), Reverse(backend.weight), backend.address.port());
+        let ranks: BTreeSet<_> =
+            vip.backends.iter().filter(|it| it.takes_new_connections()).map(rank).collect();
+        // With affinity a backend goes by its host, and by its position among that host's serving ones. So a service's two
         // ports, which are two VIPs with different backend ports, choose the same host.
-        let name = |address: SocketAddr| match vip.affinity {
-            Affinity::None => address,
+        let name = |backend: &Backend| match vip.affinity {
+            Affinity::None => backend.address,
             Affinity::ClientIp => {
-                let on_host = |port| SocketAddr::new(address.ip(), port);
-                on_host(listed.range(on_host(0)..address).count() as u16)
+                let host = backend.address.ip();
+                SocketAddr::new(host, ranks.range((host, Reverse(u16::MAX), 0)..rank(backend)).count() as u16)
             }
         };
         let tenant = config.tenant_of(vip);
@@ -162,16 +167,17 @@ impl Service {
             kind,
             network: tenant.flatten().map_or(Network::BACKENDS, Network::from),
             candidates: serving
-                .map(|it| Candidate {
-                    address: it.address,
-                    name: hasher.end(name(it.address)),
-                    weight: it.weight,
-                })
+                .map(|it| Candidate { address: it.address, name: hasher.end(name(it)), weight: it.weight })
                 .collect(),
             down: Vec::new(),
             affinity: vip.affinity,
-            max_flows_per_slot: vip.max_flows.map(|most| most.div_ceil(config.slots.max(1).into())),
+            max_flows: vip.max_flows,
         }
+    }
+
+    /// A slot's part of its limit. The parts add up to the whole, unless that is less than one for each slot.
+    pub fn max_flows_in(&self, slot: SlotId, slots: u32) -> Option<u64> {
+        self.max_flows.map(|most| most.saturating_sub(slot.0.into()).div_ceil(slots.into()).max(1))
     }
 
     /// The part of a connection's addresses that its backend is chosen by.

@@ -5,24 +5,27 @@
 //! stopped answering.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ferry_wire::SlotId;
-use ferry_wire::config::{Affinity, BackendId};
-use ferry_wire::packet::icmp;
+use ferry_wire::config::{Affinity, BackendId, FIRST_PORT};
+use ferry_wire::packet::{Protocol, icmp};
 
 use super::Slot;
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
+use crate::context::Stage;
 use crate::hash::scale;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::service_ports::is_always_a_service;
-use crate::table::{Party, Place};
+use crate::table::Place;
 use crate::tcp::Segment;
-use crate::vips::Service;
 use crate::{Cause, Context, Discard, Lookup, balance};
 
 /// How long a draining backend may leave a client's retransmissions unanswered. Linux sends three more in that time.
 const RETRANSMISSIONS_LAST_NS: u64 = 7_000_000_000;
+/// A switch that is silent for longer may lose the answers to all of those.
+const SWITCH_IS_SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// How long it may leave DNS or NTP queries unanswered. Resolvers try again after a second at the soonest.
 const QUERIES_LAST_NS: u64 = 900_000_000;
 
@@ -49,11 +52,11 @@ impl Slot {
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<Flow, Discard> {
-        let connection = self.aliases().real_tuple(key.tuple);
-        let service = cx.policy.vips.get(connection.destination, key.kind).ok_or(Discard::NoVip)?;
-        if self.is_at_limit(key, service, cx) {
+        if self.is_vip_full(key, now_ns, cx) {
             return Err(Discard::VipFull);
         }
+        let connection = self.aliases().real_tuple(key.tuple);
+        let service = cx.policy.vips.get(connection.destination, key.kind).ok_or(Discard::NoVip)?;
         let (vip, network, hasher) = (service.id, service.network, cx.policy.hasher);
         let to = |backend| Flow::new(key.kind, key.tuple, backend).within(network);
         let best_of = |usable: &dyn Fn(SocketAddr) -> bool| {
@@ -104,17 +107,6 @@ impl Slot {
         }
     }
 
-    /// Whether the VIP has this slot's part of its `max_flows`.
-    fn is_at_limit(&mut self, key: &Key, service: &Service, cx: &Context) -> bool {
-        service.max_flows_per_slot.is_some_and(|most| {
-            self.table.count_on(&cx.policy.tenants, most);
-            let held = |&protocol| {
-                self.table.held_by(Party::Vip(key.tuple.destination, Kind::new(protocol, Way::ToVip)))
-            };
-            u64::from(service.id.protocol.each().iter().map(held).sum::<u32>()) >= most
-        })
-    }
-
     /// The flow that the backend would confuse with this one.
     fn rival(&self, flow: &Flow, replaced: Option<Place>, now_ns: u64, cx: &Context) -> Option<&Record> {
         let found = self.table.find(&flow.server_key()).filter(|&found| Some(found) != replaced)?;
@@ -151,10 +143,14 @@ impl Slot {
                 FIRST_RENUMBERED_PORT + ((first + nth * STRIDE) % RENUMBERED_PORTS) as u16,
             )
         });
+        let is_from_pool = cx.policy.is_in_pool(connection.source.ip());
         let searches_per_s = HASHES_PER_S / cx.policy.slots().min(RENUMBERED_PORTS);
         for _ in 0..PORTS_TRIED {
             cx.port_searches.take(cx.now, searches_per_s).then_some(())?;
-            let source = clients.find(|&client| cx.policy.slot_of_client(client) == self.id)?;
+            // If the client came through the NAT, any port of the pool may be another tenant's.
+            let is_free = |client: SocketAddr| client.port() < FIRST_PORT || !is_from_pool;
+            let source =
+                clients.find(|&client| is_free(client) && cx.policy.slot_of_client(client) == self.id)?;
             let flow = flow.with_port_at_backend(source.port());
             let seen = Key { tuple: Tuple { source: flow.client_at_backend(), ..opening.tuple }, ..opening };
             if self.rival(&flow, None, now_ns, cx).is_none()
@@ -241,11 +237,27 @@ impl Slot {
     ) -> Option<Deadline> {
         let Record { flow, tcp, deadline, .. } = self.table.get(place);
         (way == Way::ToVip
+            && !may_lose_answers(cx)
             && tcp.is_retransmitted_by_client(segment)
             && cx.policy.is_draining(flow, self.aliases()))
         .then(|| {
             Deadline::after(now_ns, deadline.as_ns().saturating_sub(now_ns).min(RETRANSMISSIONS_LAST_NS))
         })
+    }
+
+    /// Once a switch has fallen silent, gives the flows that were waiting for such an answer their whole timeout again.
+    pub(super) fn excuse_backends(&mut self, now_ns: u64, cx: &Context) {
+        let is_silent = may_lose_answers(cx);
+        if std::mem::replace(&mut self.has_excused_backends, is_silent) || !is_silent {
+            return;
+        }
+        let latest_ns = Deadline::after(now_ns, RETRANSMISSIONS_LAST_NS).as_ns();
+        for place in self.table.due_by(Stage::Open, latest_ns, |record| {
+            record.tcp.retransmits_in_vain() && record.flow.kind == Kind::BalancedTcp
+        }) {
+            self.table
+                .update(place, |record| record.renew(Protocol::Tcp, Way::ToVip, now_ns, &cx.policy.waits));
+        }
     }
 
     /// Ends a UDP flow once its draining backend's side has said that nothing is there. That error goes on to the client.
@@ -265,6 +277,11 @@ impl Slot {
             self.remove(place, now_ns, cx);
         }
     }
+}
+
+/// Whether the router may be sending a backend's answers into a dead switch.
+fn may_lose_answers(cx: &Context) -> bool {
+    cx.silent_switches.map_or(cx.lag, |it| it.lag_of_others) > cx.usual_lag + SWITCH_IS_SILENT_AFTER
 }
 
 /// Whether a packet is a DNS or NTP query whose flow's backend takes no new connections, while another does.

@@ -109,7 +109,7 @@ impl Slot {
         let searches = now_ns >= self.given_up.searched_ns + SEARCH_GAP_NS;
         if searches {
             self.given_up.searched_ns = now_ns;
-            let waits = cx.policy.waits;
+            let (waits, ending) = (cx.policy.waits, self.ending());
             let lifetime_ns = |record: &Record| match record.stage() {
                 Stage::Handshake => hurried_handshake_ns(&waits),
                 Stage::Open | Stage::Closed => record.lifetime_ns(record.flow.kind.protocol(), &waits),
@@ -119,7 +119,7 @@ impl Slot {
                 // Its port is held down as if the last packet that a silent switch can have had been this flow's.
                 let renewed = Deadline::after(left_ns, lifetime_ns(&record));
                 record.deadline = std::cmp::max_by_key(record.deadline, renewed, |it| it.as_ns());
-                end_flow((self.id, self.deaths), &mut self.ports, &mut self.quarantine, &record, now_ns, cx);
+                end_flow(ending, &mut self.ports, &mut self.quarantine, &record, now_ns, cx);
                 has_ended_some = true;
             });
         }

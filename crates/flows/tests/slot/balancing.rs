@@ -253,3 +253,28 @@ fn a_vip_at_its_limit_refuses_new_flows_wherever_its_slot_moves_and_keeps_its_op
         tier = crate::moving::moved(tier, &config, MILLISECOND);
     }
 }
+
+#[test]
+fn backends_that_take_no_connections_do_not_change_a_clients_host() {
+    let hosts = |old_port: Option<u16>| -> Vec<_> {
+        let mut config = config(1);
+        let vip = &mut config.vips[0];
+        (vip.affinity, vip.backends) = (Affinity::ClientIp, (1..=3).map(|host| backend(host, 1)).collect());
+        let old = |host| {
+            old_port.map(|port| ferry_wire::config::Backend::new(end([172, 16, 0, host], port).into(), 0))
+        };
+        vip.backends.extend((1..=3).filter_map(old));
+        let mut tier = Tier::new(&config);
+        (0..200).map(|n| tier.balances(&udp(nth_of_many(CLIENT, n), VIP))).collect()
+    };
+    assert_eq!(hosts(Some(80)), hosts(None));
+}
+
+#[test]
+fn a_client_that_came_through_the_nat_is_shown_no_other_port_of_the_pool() {
+    let mut tier = Tier::new(&config(8));
+    for client in (2000..2020).map(|port| end([203, 0, 113, 1], port)) {
+        tier.balances(&udp(client, VIP));
+        assert!(tier.forwards(Outside, &udp(client, OTHER_VIP), Backends).source.port() < 1536);
+    }
+}

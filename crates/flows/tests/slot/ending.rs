@@ -502,3 +502,21 @@ fn a_handshake_that_began_before_its_backend_was_drained_goes_on() {
     assert_eq!(verdict, Verdict::Forward(Backends), "a drain reset a handshake that was under way");
     assert_eq!(tier.balances(&syn), BACKEND);
 }
+
+#[test]
+fn a_draining_backend_is_not_blamed_for_answers_that_a_dead_switch_may_have_lost() {
+    for retransmits_for_s in [0, 4] {
+        let (mut tier, data) = (Tier::new(&before()), packet(CLIENT, VIP, segment(ACK, 1001, 5001), b"?"));
+        connect(&mut tier, CLIENT);
+        tier.configure(&replaced(Some(BackendState::Draining)));
+        for silent_s in 0..=15 {
+            tier.cx.lag = SECOND * silent_s;
+            (0..3).filter(|_| silent_s <= retransmits_for_s).for_each(|_| _ = tier.balances(&data));
+            tier.expire();
+            tier.wait(SECOND);
+        }
+        tier.cx.lag = Duration::ZERO;
+        tier.expire();
+        tier.forwards(Backends, &tcp(BACKEND, CLIENT, ACK, 5001, 1002), Outside);
+    }
+}

@@ -12,12 +12,12 @@ use ferry_wire::{Config, Network, Side, TenantId};
 use crate::moving::moved;
 use crate::tier::*;
 
-const NOISY: TenantId = TenantId(1);
-const QUIET: TenantId = TenantId(2);
+pub const NOISY: TenantId = TenantId(1);
+pub const QUIET: TenantId = TenantId(2);
 const RESOLVER: SocketAddrV4 = end([198, 51, 100, 53], 53);
 
 /// Two tenants that have every address. Only the first has these settings.
-fn with_tenants(config: Config, noisy: Tenant) -> Config {
+pub fn with_tenants(config: Config, noisy: Tenant) -> Config {
     let via = vec![end([192, 0, 2, 1], 4789).into()];
     let route = TenantRoute {
         prefix: Default::default(),
@@ -34,12 +34,12 @@ fn with_tenants(config: Config, noisy: Tenant) -> Config {
     Config { tenants: tenants.into_iter().collect(), ..config }
 }
 
-fn with_addresses(slots: u32, addresses: u8) -> Config {
+pub fn with_addresses(slots: u32, addresses: u8) -> Config {
     Config { public: (1..=addresses).map(public).collect(), ..config(slots) }
 }
 
 /// The public address that the packet gets, or why it is refused.
-fn open(tier: &mut Tier, from: impl Into<Network>, mut packet: Vec<u8>) -> Result<Ipv4Addr, Discard> {
+pub fn open(tier: &mut Tier, from: impl Into<Network>, mut packet: Vec<u8>) -> Result<Ipv4Addr, Discard> {
     let (from, policy) = (from.into(), &tier.cx.policy);
     let (slot, lookup) = (policy.steer(from, &packet)?, policy.classify(from, &packet)?);
     match tier.slots[slot.index()].process(&lookup, &mut packet, &mut tier.cx) {
@@ -49,11 +49,11 @@ fn open(tier: &mut Tier, from: impl Into<Network>, mut packet: Vec<u8>) -> Resul
     }
 }
 
-fn syn(client: SocketAddrV4, server: SocketAddrV4) -> Vec<u8> {
+pub fn syn(client: SocketAddrV4, server: SocketAddrV4) -> Vec<u8> {
     tcp(client, server, SYN, 0, 0)
 }
 
-fn opened(tier: &mut Tier, tenant: TenantId, packets: impl Iterator<Item = Vec<u8>>) -> usize {
+pub fn opened(tier: &mut Tier, tenant: TenantId, packets: impl Iterator<Item = Vec<u8>>) -> usize {
     packets.filter_map(|packet| open(tier, tenant, packet).ok()).count()
 }
 
@@ -214,4 +214,51 @@ fn a_tenant_loses_the_flows_of_hosts_that_a_route_of_the_default_tenant_takes() 
     tier.slots[0].apply_removals(&mut tier.cx);
     let told = Vec::from_iter(tier.notices().into_iter().map(|(_, it)| *it.destination.ip()));
     assert_eq!((tier.counts().0, told), (1, vec![*SERVER.ip()]));
+}
+
+#[test]
+fn a_host_keeps_its_address_whatever_becomes_of_other_addresses() {
+    let pairs = |addresses, own: &[u8], tenant| -> Vec<_> {
+        let own =
+            Tenant { public: own.iter().map(|&host| public(host).address).collect(), ..Tenant::default() };
+        let mut tier = Tier::new(&with_tenants(with_addresses(1, addresses), own));
+        (0..1000)
+            .map(|host| open(&mut tier, tenant, syn(nth_of_many(TENANT, host), SERVER)).unwrap())
+            .collect()
+    };
+    assert_eq!(pairs(4, &[], QUIET), pairs(8, &[5, 6, 7, 8], QUIET));
+    for (before, after) in pairs(4, &[], QUIET).into_iter().zip(pairs(9, &[5, 6, 7, 8], QUIET)) {
+        assert!(before == after || after == public(9).address);
+    }
+    for (before, after) in pairs(8, &[5, 6, 7, 8], NOISY).into_iter().zip(pairs(8, &[8, 7, 6], NOISY)) {
+        assert!(before == after || before == public(5).address);
+    }
+}
+
+#[test]
+fn a_tenant_that_holds_most_ports_cannot_wear_out_another_server_for_its_neighbour() {
+    for held in [35_000, 50_000] {
+        let timeouts = Timeouts {
+            udp: Duration::from_secs(120),
+            tcp_transitory: Duration::from_secs(600),
+            ..Timeouts::default()
+        };
+        let mut tier = Tier::new(&with_tenants(Config { timeouts, ..config(32) }, Tenant::default()));
+        assert_eq!(
+            opened(&mut tier, NOISY, (0..held).map(|n| syn(nth_of_many(TENANT, n), CLIENT))),
+            held as usize
+        );
+        opened(&mut tier, NOISY, (0..7000).map(|n| udp(nth_of_many(TENANT, n), SERVER)));
+        for round in 1..6 {
+            for slot in &mut tier.slots {
+                let (kill, mut next) = (toml::from_str("protocol = 'udp'").unwrap(), Some(0));
+                while let Some(from) = next {
+                    next = slot.walk(from, ferry_wire::survey::Purpose::Kill(kill), &mut tier.cx).next;
+                }
+            }
+            opened(&mut tier, NOISY, (0..7000).map(|n| udp(nth_of_many(TENANT, round * 7000 + n), SERVER)));
+        }
+        let count = opened(&mut tier, QUIET, (0..100).map(|n| syn(nth(TENANT, n), SERVER)));
+        assert!(count >= 90, "{count} of 100 opened beside {held}");
+    }
 }

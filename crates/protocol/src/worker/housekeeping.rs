@@ -82,6 +82,7 @@ impl Life<'_> {
                 watermark.settled_at = now;
             }
             watermark.review(now, timing, directory);
+            cx.usual_lag = timing.lease_round();
             slots.expire(
                 self.membership.table(),
                 acks,

@@ -1,0 +1,157 @@
+//! Flows that have ended, but are still kept, count against no limit. Nor does the time that a packet waits inside the tier.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Discard, SilentSwitches, Verdict};
+use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::config::Vip;
+use ferry_wire::tenant::Tenant;
+use ferry_wire::{Config, Time};
+
+use crate::moving::moved;
+use crate::tenants::{NOISY, QUIET, open, opened, syn, with_addresses, with_tenants};
+use crate::tier::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Lets time pass beside a switch that has been silent from the start.
+fn wait_beside_a_dead_switch(tier: &mut Tier, time: Duration) {
+    tier.wait(time);
+    (tier.cx.lag, tier.cx.timeout) = (tier.cx.now - Time::ZERO, SECOND);
+    let unrouted_for = tier.cx.lag.checked_sub(SECOND * 33);
+    tier.cx.silent_switches =
+        unrouted_for.map(|unrouted_for| SilentSwitches { lag_of_others: Duration::ZERO, unrouted_for });
+    tier.expire();
+}
+
+fn limited(slots: u32, max_flows: u64) -> Config {
+    let mut config = config(slots);
+    config.vips[0].max_flows = Some(max_flows);
+    config
+}
+
+fn balanced(tier: &mut Tier, packets: impl Iterator<Item = Vec<u8>>) -> usize {
+    packets.filter(|packet| tier.send(Outside, packet).0 == Verdict::Forward(Backends)).count()
+}
+
+#[test]
+fn flows_that_are_kept_for_a_dead_switch_count_against_no_quota_limit_or_plan() {
+    let mut tier =
+        Tier::new(&with_tenants(limited(1, 100), Tenant { max_ports: Some(100), ..Tenant::default() }));
+    for round in 0..6 {
+        let numbers = round * 200..(round + 1) * 200;
+        assert_eq!(opened(&mut tier, NOISY, numbers.clone().map(|n| udp(nth(TENANT, n), SERVER))), 100);
+        assert_eq!(balanced(&mut tier, numbers.map(|n| udp(nth(CLIENT, n), VIP))), 100);
+        assert_eq!([tier.slots[0].live_flows(), tier.slots[0].flows()], [200, 200 * (round + 1)]);
+        if round < 5 {
+            wait_beside_a_dead_switch(&mut tier, SECOND * 122);
+        }
+        if round % 2 == 0 {
+            tier.slots[0].count_tenants_ports(&mut tier.cx);
+            tier.cx.quotas.finish_count(tier.cx.now);
+        }
+    }
+    // The switch wakes with a packet for one. The rest then end, and are not counted out a second time.
+    tier.balances(&udp(nth(CLIENT, 0), VIP));
+    (tier.cx.lag, tier.cx.silent_switches) = (Duration::ZERO, None);
+    tier.expire();
+    assert_eq!([tier.slots[0].live_flows(), tier.slots[0].flows()], [201; 2]);
+    assert_eq!(open(&mut tier, NOISY, udp(TENANT, SERVER)), Err(Discard::PortQuota));
+    tier.answers(Outside, &udp(CLIENT, VIP), Discard::VipFull);
+}
+
+#[test]
+fn nor_do_they_keep_a_port_from_being_forwarded() {
+    let (mut tier, mut forward) = (Tier::new(&config(1)), config(1));
+    let port = tier.maps(&udp(TENANT, SERVER));
+    forward.vips.push(Vip::new(port.into(), vec![backend(1, 1)]));
+    tier.follow(&[&config(1), &forward]);
+    tier.slots[0].apply_removals(&mut tier.cx);
+    for is_free in [false, false, true] {
+        wait_beside_a_dead_switch(&mut tier, SECOND * 100);
+        assert_eq!(tier.slots[0].can_release(port, &tier.cx), is_free);
+    }
+}
+
+#[test]
+fn nor_do_they_drive_a_host_from_its_address() {
+    let (mut tier, mut addresses) = (Tier::new(&with_addresses(16, 2)), BTreeSet::new());
+    for round in 0..8 {
+        addresses.extend((0..10_000).map(|n| *tier.maps(&syn(nth(TENANT, n), nth(SERVER, round))).ip()));
+        wait_beside_a_dead_switch(&mut tier, SECOND * 400);
+    }
+    assert_eq!(addresses.len(), 1);
+}
+
+#[test]
+fn ports_of_a_tenants_own_addresses_do_not_make_the_shared_ones_seem_short() {
+    let own = Tenant { public: vec![public(2).address], ..Tenant::default() };
+    let mut tier = Tier::new(&with_tenants(with_addresses(16, 2), own));
+    assert_eq!(
+        opened(&mut tier, NOISY, (0..54_000).map(|n| syn(nth_of_many(TENANT, n), nth(SERVER, n)))),
+        54_000
+    );
+    tier.wait(SECOND * 300);
+    (tier.cx.lag, tier.cx.timeout) = (SECOND * 300, SECOND);
+    assert_eq!(opened(&mut tier, QUIET, (0..5000).map(|n| udp(nth(TENANT, n), SERVER))), 5000);
+}
+
+fn connect_and_close(tier: &mut Tier, client: SocketAddrV4) {
+    tier.balances(&tcp(client, VIP, SYN, 0, 0));
+    tier.forwards(Backends, &tcp(BACKEND, client, SYN_ACK, 0, 1), Outside);
+    tier.balances(&tcp(client, VIP, FIN_ACK, 1, 1));
+    tier.forwards(Backends, &tcp(BACKEND, client, FIN_ACK, 1, 2), Outside);
+    tier.balances(&tcp(client, VIP, ACK, 2, 2));
+}
+
+#[test]
+fn closed_connections_do_not_count_against_a_vips_limit() {
+    let mut tier = Tier::new(&limited(1, 1));
+    (0..20).for_each(|n| connect_and_close(&mut tier, nth(CLIENT, n)));
+    let mut tier = moved(tier, &limited(1, 1), Duration::ZERO);
+    assert_eq!(balanced(&mut tier, (20..30).map(|n| syn(nth(CLIENT, n), VIP))), 1);
+}
+
+#[test]
+fn at_the_limit_handshakes_give_way_once_they_have_been_silent_for_four_seconds() {
+    let mut tier = Tier::new(&limited(1, 100));
+    for (round, admitted) in (0..).zip([100, 0, 100, 0]) {
+        assert_eq!(balanced(&mut tier, (0..200).map(|n| syn(nth(CLIENT, round * 200 + n), VIP))), admitted);
+        tier.wait(SECOND * 3);
+    }
+}
+
+#[test]
+fn the_slots_parts_of_a_vips_limit_add_up_to_it() {
+    let mut tier = Tier::new(&limited(64, 100));
+    assert_eq!(balanced(&mut tier, (0..3000).map(|n| udp(nth(CLIENT, n), VIP))), 100);
+}
+
+fn with_rate(per_s: u32) -> Config {
+    with_tenants(config(1), Tenant { max_new_flows_per_s: Some(per_s), ..Tenant::default() })
+}
+
+#[test]
+fn a_backlog_is_held_to_the_rate_quota_by_when_it_arrived() {
+    for (per_s, admitted) in [(90, 720), (200, 800)] {
+        let (mut tier, mut count) = (Tier::new(&with_rate(100)), 0);
+        tier.wait(SECOND * 9);
+        // Two switches deliver theirs, one after the other.
+        for n in (0..2).flat_map(|switch| (switch..8 * per_s).step_by(2)) {
+            tier.cx.age = SECOND * 9 - SECOND * n / per_s;
+            count += u32::from(open(&mut tier, NOISY, syn(nth(TENANT, n), SERVER)).is_ok());
+        }
+        assert_eq!(count, admitted);
+    }
+}
+
+#[test]
+fn a_raised_rate_quota_holds_at_once() {
+    let mut tier = Tier::new(&with_rate(1));
+    tier.cx.quotas.note_part(0.125);
+    assert_eq!(opened(&mut tier, NOISY, (0..100).map(|n| syn(nth(TENANT, n), SERVER))), 1);
+    tier.configure(&with_rate(100_000));
+    assert_eq!(opened(&mut tier, NOISY, (100..200).map(|n| syn(nth(TENANT, n), SERVER))), 100);
+}
