@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use ferry_flows::{Discard, SilentSwitches, Verdict};
-use ferry_wire::Side::{Backends, Outside, Tenants};
+use ferry_wire::Side::{Backends, Outside};
 use ferry_wire::config::Vip;
 use ferry_wire::tenant::Tenant;
 use ferry_wire::{Config, Time};
@@ -154,4 +154,41 @@ fn a_raised_rate_quota_holds_at_once() {
     assert_eq!(opened(&mut tier, NOISY, (0..100).map(|n| syn(nth(TENANT, n), SERVER))), 1);
     tier.configure(&with_rate(100_000));
     assert_eq!(opened(&mut tier, NOISY, (100..200).map(|n| syn(nth(TENANT, n), SERVER))), 100);
+}
+
+// Known issue: journal/bugs/over-limit.md
+#[test]
+#[should_panic(expected = "over its limit")]
+fn a_limit_below_the_number_of_slots_holds_too() {
+    let mut tier = Tier::new(&limited(64, 10));
+    assert!(balanced(&mut tier, (0..3000).map(|n| udp(nth(CLIENT, n), VIP))) <= 10, "over its limit");
+}
+
+// Known issue: journal/bugs/forward-never-opens.md
+#[test]
+#[should_panic(expected = "still closed")]
+fn a_client_that_keeps_trying_does_not_keep_a_forward_closed() {
+    let (mut tier, port) = (Tier::successor(&config(1)), end([203, 0, 113, 1], 51_820));
+    for _ in 0..10 {
+        tier.send(Outside, &udp(CLIENT, port));
+        tier.wait(SECOND * 60);
+    }
+    assert!(tier.slots[0].can_release(port, &tier.cx), "it is still closed");
+}
+
+// Known issue: journal/bugs/fourth-death.md
+#[test]
+#[should_panic(expected = "it was refused")]
+fn a_fourth_successor_takes_queries_after_their_timeout() {
+    let start = ferry_flows::Start::Inherited {
+        deaths: 4,
+        longest: config(1).timeouts.connectionless(),
+        order_unused_for: Duration::ZERO,
+    };
+    let mut tier = Tier::starting(start, &Config { timeouts: Default::default(), ..config(1) });
+    tier.wait(SECOND * 10);
+    assert!(
+        open(&mut tier, ferry_wire::Side::Tenants, udp(TENANT, end([198, 51, 100, 1], 53))).is_ok(),
+        "it was refused"
+    );
 }

@@ -85,3 +85,21 @@ impl Routing {
         route.left_by = Some(route.ready_at + timing.router_leaves_within).filter(|&at| at <= now);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    // Known issue: journal/bugs/dead-switch-newcomer.md
+    #[test]
+    #[should_panic(expected = "it waits again")]
+    fn a_new_worker_knows_that_the_router_has_left_a_switch_that_died_long_ago() {
+        let table = ferry_wire::table::RoutingTable::new(
+            0,
+            ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap(),
+        );
+        let (mut routing, timing, switch) = (Routing::default(), Timing::new(&table), Some(SwitchId(0)));
+        routing.review(Time::ZERO + timing.router_leaves_within * 2, switch, Time::ZERO, false, &timing);
+        assert!(routing.left_by(switch).is_some(), "it waits again");
+    }
+}

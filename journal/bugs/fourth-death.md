@@ -1,0 +1,28 @@
++++
+status = "open"
+severity = "medium"
+harm = "refusal"
+summary = "After a restore, or a slot's fourth failover in two minutes, DNS and pings are refused for two minutes."
+breaks = ["B16", "D49"]
+when = "The log is restored, or a slot has four failovers within `port_hold_down`. Older failovers count too, if the successor started within that time."
+effect = "The slot translates no query or ping for up to `port_hold_down`, and not 5 s."
+remedy = "Wait, or lower `timeouts.port_hold_down`."
++++
+
+# fourth-death: after a restore, or a slot's fourth failover in two minutes, DNS and pings are refused for two minutes
+
+## How it showed
+
+By a reading of the documents. An independent test, called young-successor, showed the case of older failovers: DNS was refused for 117 s.
+
+## Cause
+
+There are four orders of ports, and the fourth successor must wait until the first owner's hold-downs have ended. A worker dates the failovers that it did not see by when it joined.
+
+## Fix
+
+None yet. For the young successor, the leader could log when earlier failovers have aged. The rest needs more orders, which leaves each fewer ports.
+
+## Tests
+
+- `a_fourth_successor_takes_queries_after_their_timeout` in `crates/flows/tests/slot/limits.rs`
