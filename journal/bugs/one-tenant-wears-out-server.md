@@ -16,6 +16,8 @@ Rations stopped once a slot was three quarters full. And the rationed ports were
 
 Where tenants share addresses, the rationed ports are drawn by a hash of port and server, at any fullness: an eighth of them, or a sixteenth in a nearly full slot. A tenant gets at most an eighth of those that are free.
 
+That ends the shutting out, but not every refusal. In the same test the neighbour now opens 85 of 100, where the test asks for 90, because its own ration in so full a slot is small. That remainder is open, as part of [worn-out-server](worn-out-server.md).
+
 Several tenants together [can still use them up](worn-out-server.md): eight in a slot that is half full, and fewer in a nearly full one.
 
 ## Cost
