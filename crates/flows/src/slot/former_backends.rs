@@ -66,8 +66,7 @@ impl Slot {
         has_flow
             || self.has_backends_stream(key, now_ns, cx)
             || self.ports.streams.contains(of_client(key.tuple, &cx.policy), earliest_ns)
-            || role == PortRole::LeftOut
-                && (self.deaths > 0 && earliest_ns < CLIENT_IS_KEPT_NS
-                    || self.may_be_orphan(key, Class::Udp, earliest_ns, &cx.policy))
+            || self.deaths > 0 && earliest_ns < CLIENT_IS_KEPT_NS
+            || role == PortRole::LeftOut && self.may_be_orphan(key, Class::Udp, earliest_ns, &cx.policy)
     }
 }

@@ -163,3 +163,14 @@ fn a_short_timeout_does_not_turn_a_former_backends_late_answer_into_a_call() {
         tier.maps(&udp(HOST, CLIENT));
     }
 }
+
+/// A new history counts as gone the backends that only a surviving node knew of.
+#[test]
+fn nor_does_it_at_a_successor_if_the_backend_is_gone() {
+    let mut history = [both(&[VIP]), gone(VIP), both(&[])];
+    history.iter_mut().for_each(|config| config.timeouts.udp = Duration::from_secs(1));
+    let mut tier = Tier::successor(&history[0]);
+    tier.follow(&history.each_ref());
+    tier.wait(Duration::from_secs(100));
+    tier.answers(Tenants, &udp(HOST, CLIENT), Discard::NoFlow);
+}
