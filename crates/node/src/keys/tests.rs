@@ -278,3 +278,17 @@ fn a_node_whose_key_is_lost_is_issued_another() {
     authority.issue(&[name("switch-0")], &[]).unwrap();
     assert!(!Node::start(&authority, "switch-0").give(authority.dir(), &[]).shared);
 }
+
+// Known issue: journal/bugs/old-hosts.md
+#[test]
+#[should_panic(expected = "the new host was dropped")]
+fn an_authority_from_before_a_change_of_hosts_does_not_undo_it() {
+    let ((dir, mut authority), copy) = (authority(&[]), tempfile::tempdir().unwrap());
+    let take = |file: &str| _ = fs::copy(dir.path().join(file), copy.path().join(file)).unwrap();
+    take("authority.json");
+    authority.issue(&[], &["10.0.0.9".into()]).unwrap();
+    files(dir.path()).iter().filter(|&file| file != "authority.json").for_each(|file| take(file));
+    Authority::open(copy.path()).and_then(|old| old.save()).ok();
+    let names = Contents::of_pem(&read(&Role::Log.certificate_path(copy.path())).unwrap()).unwrap().names;
+    assert!(names.contains("10.0.0.9"), "the new host was dropped");
+}

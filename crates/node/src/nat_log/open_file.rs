@@ -98,7 +98,11 @@ impl OpenFile {
             let bytes = io::copy(&mut (&self.file).take(self.tail_at), &mut file)?;
             file.sync_data().map(|()| bytes)
         };
-        self.tail_at = copy().inspect_err(|_| _ = fs::remove_file(&path))?;
+        // The old file keeps its room for as long as it is open, so to wait for room would be to wait for ever.
+        self.tail_at = copy().or_else(|error| {
+            error!(%error, "cannot copy the NAT log's earlier lines, and goes on without them");
+            file.set_len(0).map(|()| 0)
+        })?;
         error!(
             was = %self.path.display(),
             now = %path.display(),
@@ -107,5 +111,25 @@ impl OpenFile {
         self.troubles.errors.fetch_add(1, Relaxed);
         (self.path, self.file, self.written) = (path, file, 0);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::nat_log::Entry;
+
+    #[test]
+    fn a_deleted_file_that_cannot_be_copied_does_not_stop_the_log() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut open = OpenFile::create(dir.path(), Arc::default()).unwrap();
+        let line = |entry| Line { time: SystemTime::UNIX_EPOCH, entry };
+        (0..3).for_each(|_| open.append(&line(Entry::Alive)));
+        open.save(File::sync_data).unwrap();
+        open.file = OpenOptions::new().write(true).open(&open.path).unwrap();
+        fs::remove_file(&open.path).unwrap();
+        open.append(&line(Entry::Fenced { slots: Vec::new() }));
+        open.write().unwrap();
+        assert!(fs::read_to_string(&open.path).unwrap().contains("fenced"));
     }
 }
