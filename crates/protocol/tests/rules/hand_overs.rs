@@ -370,8 +370,7 @@ fn in_a_shared_vni_no_tenant_sends_an_ipv6_error_about_anothers_flow() {
 }
 
 /// Each calls its own forward, from the public address that they share and with the same identification.
-#[test]
-fn two_tenants_hairpinned_fragments_are_not_joined() {
+fn assert_hairpinned_fragments_are_not_joined(payload_of: fn(u8) -> Vec<u8>) {
     let forward = |port, name| {
         format!(
             "{{ address = '203.0.113.1:{port}', tenant = '{name}', backends = [{{ address = '10.0.0.9:700' }}] }}"
@@ -388,7 +387,7 @@ fn two_tenants_hairpinned_fragments_are_not_joined() {
             let [one, two] = [OLD, NEW].map(|customer| {
                 let (source, destination) =
                     (HOST.parse().unwrap(), ([203, 0, 113, 1], customer.into()).into());
-                let (transport, payload) = (Transport::Udp, &[customer; 1420]);
+                let (transport, payload) = (Transport::Udp, &payload_of(customer)[..]);
                 let mut packet = <IpPacket>::to_vec(&IpPacket { source, destination, transport, payload });
                 let ip = ipv4::Header { fragment: 0.into(), ..*ipv4::split(&packet).unwrap().0 };
                 ip.write_with_checksum(&mut packet[..20]);
@@ -401,10 +400,24 @@ fn two_tenants_hairpinned_fragments_are_not_joined() {
             });
             for (last, reached) in [(&two[1], None), (&one[1], Some(OLD))] {
                 bench.send_frame((ROUTER, ROUTER), OUTSIDE, &one[0]);
-                assert_eq!(bench.send_frame((ROUTER, ROUTER), OUTSIDE, last).map(|left| left.to), reached);
+                let to = bench.send_frame((ROUTER, ROUTER), OUTSIDE, last).map(|left| left.to);
+                assert!(to.is_none() || reached.is_some(), "two tenants' fragments were joined");
+                assert_eq!(to, reached);
             }
         }
     }
+}
+
+#[test]
+fn two_tenants_hairpinned_fragments_are_not_joined() {
+    assert_hairpinned_fragments_are_not_joined(|customer| vec![customer; 1420]);
+}
+
+// Known issue: journal/bugs/hairpin-fragments-mix.md
+#[test]
+#[should_panic(expected = "two tenants' fragments were joined")]
+fn nor_are_they_if_their_bytes_have_the_same_sum() {
+    assert_hairpinned_fragments_are_not_joined(|customer| [customer, 0, 100 - customer, 0].repeat(355));
 }
 
 #[test]
