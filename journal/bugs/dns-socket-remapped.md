@@ -13,7 +13,7 @@ remedy = "Raise `timeouts.dns_ntp`, which also refuses new lookups for that long
 
 ## How it showed
 
-By the simulator, when its streams to port 53 were given DNS payloads: seeds 10300000000000000063 and 10300000000000000184.
+By the simulator, when its streams to port 53 were given DNS payloads: seeds 10300000000000000063 and 10300000000000000184. The second has since come to pass.
 
 ## Cause
 
@@ -26,3 +26,4 @@ None yet. To refuse all queries for `timeouts.udp` would stop DNS for two minute
 ## Tests
 
 - `a_socket_that_has_made_many_lookups_is_not_remapped_by_a_failover` in `crates/flows/tests/slot/queries.rs`
+- `the_seed_in_which_a_socket_makes_real_lookups_across_a_failover_passes` in `crates/sim/tests/seeds.rs`

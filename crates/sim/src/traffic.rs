@@ -136,6 +136,8 @@ pub struct Traffic {
     busy_slots: Vec<SlotId>,
     lopsided: bool,
     wider: Vec<Wider>,
+    /// What [`Wider::Queries`] sends to port 53.
+    pub(crate) at_dns_port: Class,
     connections: Vec<Connection>,
     /// The connections that talk,
     open: Vec<usize>,
@@ -167,6 +169,7 @@ impl Traffic {
             busy_slots: setup.busy_slots.clone(),
             lopsided: setup.lopsided,
             wider: setup.wider.clone(),
+            at_dns_port: Class::AtDnsPort,
             connections: Vec::new(),
             open: Vec::new(),
             crowd: Vec::new(),
@@ -203,7 +206,7 @@ impl Traffic {
     fn open_any(&mut self, slot: SlotId) {
         let (nat, tcp) = (self.dice.percent(60), self.dice.percent(50));
         let flow = if !tcp && self.wider.contains(&Wider::Queries) && self.dice.percent(60) {
-            let class = self.dice.pick(&[Class::AtDnsPort, Class::AtDnsPort, Class::Echo]);
+            let class = self.dice.pick(&[self.at_dns_port, self.at_dns_port, Class::Echo]);
             self.ask(slot, class)
         } else if let Some(old) = self.reusable(slot).filter(|_| tcp) {
             self.reuse(old)

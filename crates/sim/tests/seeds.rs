@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
+use ferry_sim::traffic::Class;
 use ferry_sim::{
     AUTOSCALE_FROM, Branch, Branches, Defect, Detail, FEW_PORTS_FROM, HOUSEKEEPING_FROM, LOPSIDED_FROM,
-    ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Violation, Wider, run, survey, us,
+    ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Violation, Wider, run, run_sending, survey,
+    survey_sending, us,
 };
 
 const SAMPLE: u64 = 6000;
@@ -271,4 +273,37 @@ fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {
     if let Err(violation) = run(2790000009316400965, None, Detail::Nothing).verdict {
         panic!("{violation}");
     }
+}
+
+/// In the samples above, what goes to port 53 is not DNS. The one with tenants is missing here, since its seed
+/// 10300000000000000056 breaks `Promise::Stable` with real lookups.
+#[test]
+fn samples_with_reused_ports_and_with_silent_switches_pass_with_real_lookups_too() {
+    for (others, count) in
+        [(Wider::ReusedPorts.seeds(), 100), (Wider::SilentSwitches.seeds() + FEW_PORTS_FROM, 150)]
+    {
+        let first = Wider::Queries.seeds() + others;
+        assert_eq!(survey_sending(Class::Query, first..first + count, None, threads()).failures, [].into());
+    }
+}
+
+// Known issue: journal/bugs/dns-socket-remapped.md
+#[test]
+#[should_panic(expected = "a DNS socket was remapped")]
+fn the_seed_in_which_a_socket_makes_real_lookups_across_a_failover_passes() {
+    if let Err(violation) = run_sending(Class::Query, 10300000000000000063, None, Detail::Nothing).verdict {
+        assert_breaks_only(&violation, Promise::Stable);
+        let parts = [
+            "source: 203.0.113.1:8943, destination: 198.18.255.255:53 }",
+            "is_dns: true } was bound to 203.0.113.1:40948",
+        ];
+        assert!(parts.iter().all(|part| violation.what.contains(part)), "{violation}");
+        panic!("a DNS socket was remapped: {violation}");
+    }
+}
+
+/// It once showed journal/bugs/dns-socket-remapped.md.
+#[test]
+fn the_seed_in_which_real_lookups_were_once_remapped_passes() {
+    assert_eq!(run_sending(Class::Query, 10300000000000000184, None, Detail::Nothing).verdict, Ok(()));
 }

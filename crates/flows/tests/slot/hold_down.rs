@@ -98,7 +98,12 @@ const RESOLVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(198, 51
 
 /// A switch has been silent for an hour when a query is made. Its answer seems to have come at once, but may have come
 /// so much sooner if a clock has changed its rate.
-fn passes_in_doubt(mut tier: Tier, config: &Config, doubt: Duration) -> bool {
+fn passes_in_doubt(
+    udp: fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>,
+    mut tier: Tier,
+    config: &Config,
+    doubt: Duration,
+) -> bool {
     let port = tier.maps(&udp(nth(TENANT, 1), RESOLVER));
     tier.cx.lag = Duration::from_secs(3600);
     tier.expire();
@@ -117,34 +122,38 @@ fn an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_is_f
         tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
         tier.cx.lag = Duration::from_secs(10);
         tier.expire();
-        passes_in_doubt(tier, &config, Duration::from_secs(doubt))
+        passes_in_doubt(udp, tier, &config, Duration::from_secs(doubt))
     });
     assert_eq!(passes, [true, false, false]);
 }
 
 #[test]
 fn so_while_a_switch_is_silent_a_query_gets_a_port_that_has_had_no_client_lately() {
-    let config = config(1);
-    let mut tier = Tier::new(&config);
-    let ask = |tier: &mut Tier, from| {
-        Vec::from_iter((from..from + 1000).map(|n| tier.maps(&udp(nth(TENANT, n), RESOLVER))))
-    };
-    let old = ask(&mut tier, 0);
-    tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
-    (tier.cx.lag, tier.cx.timeout) = (Duration::from_secs(10), Duration::from_secs(9));
-    tier.expire();
-    assert!(ask(&mut tier, 1000).iter().all(|port| !old.contains(port)));
+    for udp in [udp, other_udp] {
+        let config = config(1);
+        let mut tier = Tier::new(&config);
+        let ask = |tier: &mut Tier, from| {
+            Vec::from_iter((from..from + 1000).map(|n| tier.maps(&udp(nth(TENANT, n), RESOLVER))))
+        };
+        let old = ask(&mut tier, 0);
+        tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
+        (tier.cx.lag, tier.cx.timeout) = (Duration::from_secs(10), Duration::from_secs(9));
+        tier.expire();
+        assert!(ask(&mut tier, 1000).iter().all(|port| !old.contains(port)));
+    }
 }
 
 /// Those do not cover a successor's first eighth of the ports, so it must have used that up.
 #[test]
 fn or_within_a_dead_owners() {
-    let config = Config { timeouts: Timeouts::default(), ..config(1) };
-    let passes = [(0, 6), (9000, 4), (9000, 6)].map(|(others, doubt)| {
-        let mut successor = Tier::starting(after_deaths(1, &config), &config);
-        successor.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
-        (0..others).for_each(|n| _ = successor.maps(&udp(nth(TENANT, n + 2), RESOLVER)));
-        passes_in_doubt(successor, &config, Duration::from_secs(doubt))
-    });
-    assert_eq!(passes, [true, true, false]);
+    for udp in [udp, other_udp] {
+        let config = Config { timeouts: Timeouts::default(), ..config(1) };
+        let passes = [(0, 6), (9000, 4), (9000, 6)].map(|(others, doubt)| {
+            let mut successor = Tier::starting(after_deaths(1, &config), &config);
+            successor.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
+            (0..others).for_each(|n| _ = successor.maps(&udp(nth(TENANT, n + 2), RESOLVER)));
+            passes_in_doubt(udp, successor, &config, Duration::from_secs(doubt))
+        });
+        assert_eq!(passes, [true, true, false]);
+    }
 }

@@ -19,7 +19,12 @@ fn shipped() -> Config {
 }
 
 /// Asks 400 queries a second, from tenants numbered from `first`. Returns their ports.
-fn ask(tier: &mut Tier, first: u32, seconds: u32) -> Vec<SocketAddrV4> {
+fn ask(
+    udp: fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>,
+    tier: &mut Tier,
+    first: u32,
+    seconds: u32,
+) -> Vec<SocketAddrV4> {
     let query = |n| {
         tier.wait(Duration::from_micros(2500));
         let (verdict, out) = tier.send(Tenants, &udp(nth_of_many(TENANT, n), RESOLVER));
@@ -32,13 +37,18 @@ fn ask(tier: &mut Tier, first: u32, seconds: u32) -> Vec<SocketAddrV4> {
 #[test]
 fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
     let config = shipped();
-    for deaths in 0..4 {
+    for (deaths, is_dns) in (0..4).flat_map(|deaths| [(deaths, true), (deaths, false)]) {
+        let udp = if is_dns { udp } else { other_udp };
         let mut owner = Tier::starting(after_deaths(deaths, &config), &config);
         owner.wait(config.timeouts.port_hold_down);
-        let old = ask(&mut owner, 0, 105);
+        let old = ask(udp, &mut owner, 0, 105);
         let mut successor = Tier::starting(after_deaths(deaths + 1, &config), &config);
         successor.cx = Context::new(Policy::new(&config), [8; 32]);
-        assert!(old.len() >= 39_000 && ask(&mut successor, 200_000, 8).len() >= 1200);
+        if !is_dns {
+            // Other UDP is refused for so much longer.
+            successor.wait(config.timeouts.udp - config.timeouts.dns_ntp);
+        }
+        assert!(old.len() >= 39_000 && ask(udp, &mut successor, 200_000, 8).len() >= 1200);
         for port in old {
             assert_ne!(successor.send(Outside, &udp(RESOLVER, port)).0, Verdict::Forward(Tenants));
         }
@@ -49,26 +59,30 @@ fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
 /// ports down for two minutes.
 #[test]
 fn a_late_answer_reaches_no_other_tenant_however_many_ports_the_dead_owner_had_used() {
-    let config = shipped();
-    let old = ask(&mut Tier::new(&config), 0, 118);
-    let (old, mut successor) = (&old[old.len() - 4000..], Tier::nth_successor(1, &config));
-    let wrong: usize = (0..12)
-        .map(|turn| {
-            ask(&mut successor, 200_000 + turn * 2000, 5);
-            successor.delivers(RESOLVER, old)
-        })
-        .sum();
-    assert_eq!(wrong, 0);
+    for udp in [udp, other_udp] {
+        let config = shipped();
+        let old = ask(udp, &mut Tier::new(&config), 0, 118);
+        let (old, mut successor) = (&old[old.len() - 4000..], Tier::nth_successor(1, &config));
+        let wrong: usize = (0..12)
+            .map(|turn| {
+                ask(udp, &mut successor, 200_000 + turn * 2000, 5);
+                successor.delivers(RESOLVER, old)
+            })
+            .sum();
+        assert_eq!(wrong, 0);
+    }
 }
 
 /// The first successor dies before it has served, as when two instances are lost together.
 #[test]
 fn nor_after_two_deaths() {
-    let config = shipped();
-    let old = ask(&mut Tier::new(&config), 0, 30);
-    let mut successor = Tier::nth_successor(2, &config);
-    ask(&mut successor, 200_000, 10);
-    assert_eq!(successor.delivers(RESOLVER, &old[old.len() - 400..]), 0);
+    for udp in [udp, other_udp] {
+        let config = shipped();
+        let old = ask(udp, &mut Tier::new(&config), 0, 30);
+        let mut successor = Tier::nth_successor(2, &config);
+        ask(udp, &mut successor, 200_000, 10);
+        assert_eq!(successor.delivers(RESOLVER, &old[old.len() - 400..]), 0);
+    }
 }
 
 /// Each asks until it is refused.
@@ -77,7 +91,7 @@ fn four_owners_in_a_row_share_no_port_towards_a_resolver_though_their_slots_are_
     let (config, mut used) = (shipped(), std::collections::HashSet::new());
     let mut tiers =
         [Tier::new(&config)].into_iter().chain((1..4).map(|deaths| Tier::nth_successor(deaths, &config)));
-    assert!(tiers.all(|mut tier| ask(&mut tier, 0, 115).into_iter().all(|port| used.insert(port))));
+    assert!(tiers.all(|mut tier| ask(udp, &mut tier, 0, 115).into_iter().all(|port| used.insert(port))));
     assert!(used.len() > 63_000, "{}", used.len());
 }
 

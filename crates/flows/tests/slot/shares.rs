@@ -178,7 +178,7 @@ fn a_gateway_that_is_the_only_host_may_use_the_last_quarter_of_the_ports() {
 const RESOLVER: SocketAddrV4 = end([198, 51, 100, 53], 53);
 
 /// So many hosts ask a thousand queries a second between them, for a minute.
-fn with_a_resolver_asked_by(hosts: u16) -> Tier {
+fn with_a_resolver_asked_by(hosts: u16, udp: fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>) -> Tier {
     let mut tier = Tier::new(&Config { timeouts: Timeouts::default(), ..config(1) });
     for n in 0..60_000 {
         tier.wait(MILLISECOND);
@@ -191,7 +191,7 @@ fn with_a_resolver_asked_by(hosts: u16) -> Tier {
 #[test]
 #[should_panic(expected = "they have worn out the resolver")]
 fn thirty_two_hosts_that_ask_a_resolver_without_pause_do_not_keep_the_others_from_it() {
-    let mut tier = with_a_resolver_asked_by(32);
+    let mut tier = with_a_resolver_asked_by(32, udp);
     let passes =
         |n| tier.send(Tenants, &udp(nth_of_many(TENANT, n), RESOLVER)).0 == Verdict::Forward(Outside);
     assert!((0..200).all(passes), "they have worn out the resolver");
@@ -211,10 +211,12 @@ fn a_host_that_is_alone_gets_as_many_ports_towards_a_resolver_as_many_hosts_do()
 
 #[test]
 fn one_host_that_asks_a_resolver_without_pause_does_not_keep_the_others_from_it() {
-    let mut tier = with_a_resolver_asked_by(1);
-    (1..3000).for_each(|n| _ = tier.maps(&udp(nth_of_many(TENANT, n), RESOLVER)));
-    let (verdict, _) = tier.send(Tenants, &udp(TENANT, RESOLVER));
-    assert_eq!(verdict, Verdict::Forward(Outside), "one host has worn out the resolver");
+    for udp in [udp, other_udp] {
+        let mut tier = with_a_resolver_asked_by(1, udp);
+        (1..3000).for_each(|n| _ = tier.maps(&udp(nth_of_many(TENANT, n), RESOLVER)));
+        let (verdict, _) = tier.send(Tenants, &udp(TENANT, RESOLVER));
+        assert_eq!(verdict, Verdict::Forward(Outside), "one host has worn out the resolver");
+    }
 }
 
 #[test]

@@ -98,10 +98,12 @@ fn a_successor_takes_dns_after_five_seconds_though_another_resolver_goes_on_send
 
 #[test]
 fn dns_has_its_own_timeout_though_that_is_longer_than_other_udps() {
-    let (mut config, resolver) = (config(1), end([198, 51, 100, 1], 53));
-    config.timeouts.udp = config.timeouts.dns_ntp / 2;
-    let mut tier = Tier::new(&config);
-    let port = tier.maps(&udp(TENANT, resolver));
-    tier.wait(config.timeouts.dns_ntp - MILLISECOND);
-    tier.forwards(Outside, &udp(resolver, port), Tenants);
+    for udp in [udp, other_udp] {
+        let (mut config, resolver) = (config(1), end([198, 51, 100, 1], 53));
+        config.timeouts.udp = config.timeouts.dns_ntp / 2;
+        let mut tier = Tier::new(&config);
+        let port = tier.maps(&udp(TENANT, resolver));
+        tier.wait(config.timeouts.dns_ntp - MILLISECOND);
+        tier.forwards(Outside, &udp(resolver, port), Tenants);
+    }
 }
