@@ -1,5 +1,12 @@
 +++
-status = "mended"
+status = "open"
+severity = "low"
+breaks = ["B8"]
+harm = "lost packets"
+summary = "A switch that crashes twice while most witnesses' disks stall, and returns with an old disk and no leader, loses packets."
+when = "A switch restarts while most witnesses' disks stall. It then starts again from an old copy of its directory, out of the coordinators' reach."
+effect = "Once the disks work, it loses its packets until it finds that it is unready."
+remedy = "Empty a switch's state directory when you restore its host."
 +++
 
 # replaced-recovery: a switch recovers a life that the log has already replaced
@@ -17,11 +24,15 @@ To hand the packets to the next incarnation was considered and not built, since 
 ## Cost
 A switch that restarts waits for one more write to its own disk before it joins. After a second crash it carries nothing until the witnesses are back, as was already so after the first.
 
-An old copy of the disk, together with stalled witnesses and no leader in reach, still loses those packets. The design says not to restore that directory.
+## What is left
+An old copy of the disk with no leader in reach gets past both rules. To [catch up with the workers](rewound-hosts.md) would not help, since no worker knows of the join either.
+It was tried to have witnesses report every stall, so that the leader logs no replacement meanwhile. That left only the first 2 s of a stall. It was undone because seed 2000000526 then took another course, and refused UDP after a quarantine
+while a switch with a stalled disk was listed and silent. That failure is not traced.
 
 ## Tests
 - `a_switch_that_crashes_twice_while_most_disks_stall_loses_no_packet_when_they_go_on` in `crates/sim/tests/races/recoveries.rs`
 - `nor_if_the_second_process_hears_no_leader_at_first` in `crates/sim/tests/races/recoveries.rs`
 - `nor_if_it_starts_from_an_old_copy_of_the_disk` in `crates/sim/tests/races/recoveries.rs`
+- Expected to fail: `nor_if_it_starts_from_an_old_copy_and_hears_no_leader` in `crates/sim/tests/races/recoveries.rs`
 
 The seeds again restart a switch with another disk after as little as 1 ms. That had been raised to two leases, which hid this bug.

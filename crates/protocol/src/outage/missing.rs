@@ -83,6 +83,14 @@ mod tests {
         assert_eq!(awaited_after(&[("SSSS", 600), ("sSSS", 30)]), [0; 0]);
     }
 
+    // Known issue: journal/bugs/diluted-outage.md
+    #[test]
+    #[should_panic(expected = "the wait has ended")]
+    fn filling_a_spare_does_not_end_the_wait_for_an_outage() {
+        assert_eq!(awaited_after(&[("SSSssi", 24)]), [0, 1, 2]);
+        assert_eq!(awaited_after(&[("SSSssi", 4), ("SSSsss", 20)]), [0, 1, 2], "the wait has ended");
+    }
+
     #[test]
     fn the_grace_counts_from_the_last_return() {
         assert_eq!(awaited_after(&[("SSSS", 3), ("ssSS", 9), ("sssS", 10)]), [3]);

@@ -506,3 +506,19 @@ fn a_survivor_that_is_heard_only_after_the_slots_are_dealt_out_is_compared_too()
     assert!(!script.takes_over(s(5)).has_the_first_holder());
     script.end();
 }
+
+// Known issue: journal/bugs/recovered-switch-leaves.md
+#[test]
+#[should_panic(expected = "the tier stays down (recovered: true)")]
+fn a_recovered_switch_stays_though_it_is_cut_off_from_its_workers_for_three_seconds() {
+    for recovers in [false, true] {
+        let mut script = Script::new();
+        script.lose_the_log();
+        for switch in SWITCHES.into_iter().filter(|_| recovers) {
+            script.skip(s(2)).restart(&[switch]);
+        }
+        script.skip(s(2)).init(OldTier::Stopped);
+        script.now(&SWITCHES, cut(&[A, B, C]), s(3));
+        assert_eq!(script.wait(s(10)).servers(0), [A], "the tier stays down (recovered: {recovers})");
+    }
+}

@@ -334,3 +334,35 @@ fn a_tier_that_takes_an_outage_for_deaths_breaks_the_budget_for_availability() {
     let broken = script.unplug(&[B, C], s(4)).wait(ms(750)).unplug(&[A], s(3)).run_on(s(3));
     assert_eq!(broken.iter().map(|it| it.promise).collect::<Vec<_>>(), [Promise::Available]);
 }
+
+/// TCP backs off all through the gap, so the leader hears nothing between the cuts.
+// Known issue: journal/bugs/second-blip.md
+#[test]
+#[should_panic(expected = "log: fenced")]
+fn an_instance_that_is_cut_off_twice_for_a_second_and_a_half_keeps_its_flows() {
+    for (phase, gap) in (0..500).step_by(50).flat_map(|phase| [200, 300, 400].map(|gap| (ms(phase), ms(gap))))
+    {
+        let mut script = Script::new();
+        let harm = Harm::Cut { others: COORDINATORS.into(), way: Way::Both, severs: STALLS };
+        script.wait(phase).now(&[A], harm, s(6)).unplug(&[A], ms(1500)).wait(ms(1500) + gap);
+        script.unplug(&[A], ms(1500)).keeps_every_flow(s(5));
+    }
+}
+
+// Known issue: journal/bugs/unstored-fence.md
+#[test]
+#[should_panic(expected = "log: fenced")]
+fn a_worker_keeps_its_flows_while_most_witnesses_cannot_write() {
+    let mut script = tier(2, 0);
+    script.stall_disks(&[0, 1], s(10)).unplug(&[A], ms(3500)).keeps_every_flow(s(14));
+}
+
+// Known issue: journal/bugs/blind-leader.md
+#[test]
+#[should_panic(expected = "nobody has taken over")]
+fn a_leader_that_hears_no_instance_gives_way_to_a_follower_that_does() {
+    let mut script = tier(2, 1);
+    script.now(&[LEADER], cut(&[A, B, C]), FOR_GOOD).wait(s(4));
+    assert_eq!(script.begin(Goal::Scale(3)).wait(s(2)).serving(), [0, 1, 2], "nobody has taken over");
+    script.end();
+}

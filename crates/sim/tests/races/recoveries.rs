@@ -8,14 +8,14 @@ use ferry_wire::{SlotId, SwitchId};
 
 use crate::script::*;
 
-fn passes_through(script: &mut Script, id: u16, slot: u32) -> bool {
+pub fn passes_through(script: &mut Script, id: u16, slot: u32) -> bool {
     let routed = std::mem::replace(&mut script.world.traffic.switches, vec![SwitchId(id)]);
     let flow = script.world.traffic.open(SlotId(slot), true, true);
     script.wait(ms(50)).world.traffic.switches = routed;
     script.world.traffic.is_answered(flow)
 }
 
-fn has_a_life(script: &Script, id: u16) -> bool {
+pub fn has_a_life(script: &Script, id: u16) -> bool {
     script.world.lives().any(|(node, _)| switch(id) == node.into())
 }
 
@@ -206,4 +206,16 @@ fn a_switch_whose_disk_hangs_joins_again_after_a_crash() {
     script.world.stall_switch_disk(SwitchId(0), s(60));
     script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(10));
     assert!(script.world.is_ready(SwitchId(0)), "a hung disk keeps a switch out");
+}
+
+// Known issue: journal/bugs/replaced-recovery.md
+#[test]
+#[should_panic(expected = "NothingLost")]
+fn nor_if_it_starts_from_an_old_copy_and_hears_no_leader() {
+    let mut script = Script::new();
+    let files = script.world.copy_switch_disk(SwitchId(0));
+    script.stall_disks(&[1, 2], s(4));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(s(1));
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), s(5)).restart_with(0, files, ms(10)).wait(ms(2500));
+    script.now(&SWITCHES[..1], cut(&[A]), s(1)).wait(s(3)).end();
 }

@@ -1,0 +1,151 @@
+//! Switches start from old copies of their disks while no coordinator leads.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Harm, Site};
+use ferry_sim::{Files, Setup, ms};
+use ferry_wire::{NodeId, SwitchId};
+
+use super::recoveries::{has_a_life, passes_through};
+use crate::script::*;
+
+fn all_but(site: Site) -> Vec<Site> {
+    [A, B, C].into_iter().chain(SWITCHES).chain(COORDINATORS).filter(|&it| it != site).collect()
+}
+
+fn copy_all(script: &mut Script) -> [Files; 3] {
+    [0, 1, 2].map(|id| script.world.copy_switch_disk(SwitchId(id)))
+}
+
+/// The copies are taken, and then A is cut off for six seconds, in which B inherits. Returns a second before the cut heals.
+fn failed_over_since_the_copies(script: &mut Script) -> [Files; 3] {
+    let copies = copy_all(script);
+    assert_eq!(script.now(&[A], cut(&all_but(A)), s(6)).wait(s(5)).servers(0), [B]);
+    copies
+}
+
+fn put_back(script: &mut Script, copies: [Files; 3]) {
+    (0..).zip(copies).for_each(|(id, files)| _ = script.restart_with(id, files, s(4)));
+}
+
+/// Each list of workers that has served slot 0 in this time.
+fn owners(script: &mut Script, span: Duration) -> Vec<Vec<Site>> {
+    let look = |_| {
+        script.run_on(ms(5));
+        script.servers(0)
+    };
+    let mut seen = Vec::from_iter((0..span.as_millis() / 5).map(look).filter(|it| !it.is_empty()));
+    seen.dedup();
+    seen
+}
+
+/// The log is put back too, and is led while only A is heard.
+fn owners_after_a_rewound_log_was_led(meanwhile: fn(&mut Script)) -> Vec<Vec<Site>> {
+    let mut script = idle_tier();
+    let disks = script.world.copy_the_disks();
+    let copies = failed_over_since_the_copies(&mut script);
+    script.now(&[B, C], cut(&[SWITCHES, COORDINATORS].concat()), s(9));
+    put_back(script.now(&COORDINATORS, Harm::Crash, s(4)), copies);
+    script.world.rewind_the_disks(disks);
+    meanwhile(&mut script);
+    owners(&mut script, s(15))
+}
+
+fn idle_tier() -> Script {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1));
+    script
+}
+
+// Known issue: journal/bugs/rewound-hosts.md
+#[test]
+#[should_panic(expected = "the fenced worker serves")]
+fn switches_that_are_all_put_back_learn_of_a_failover_from_the_workers() {
+    for have_joined_again in [false, true] {
+        let mut script = idle_tier();
+        let copies = failed_over_since_the_copies(&mut script);
+        if have_joined_again {
+            script.now(&SWITCHES, Harm::Crash, ms(10)).wait(ms(500));
+        }
+        put_back(script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD), copies);
+        assert_eq!(owners(&mut script, s(10)), [[B]], "the fenced worker serves");
+        assert!((0..3).all(|id| script.world.is_ready(SwitchId(id))) && script.servers(0) == [B]);
+    }
+}
+
+// Known issue: journal/bugs/witness-gaps.md
+#[test]
+#[should_panic(expected = "two owners")]
+fn a_rewound_log_that_is_led_before_the_successor_is_heard_gives_no_second_owner() {
+    let owners = owners_after_a_rewound_log_was_led(|script| {
+        script.run_on(ms(5800));
+        script.now(&COORDINATORS, Harm::Crash, FOR_GOOD);
+    });
+    assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
+}
+
+/// The checker accounts for each packet.
+// Known issue: journal/bugs/old-copy.md
+#[test]
+#[should_panic(expected = "its packets vanish")]
+fn an_incarnation_is_not_used_twice_though_the_link_comes_up_late() {
+    let mut script = Script::new();
+    let files = script.world.copy_switch_disk(SwitchId(0));
+    script.now(&CONTROL_PLANE, Harm::Crash, s(60)).now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(10));
+    script.restart_with(0, files, s(3)).now(&SWITCHES[..1], cut(&[A, B, C]), s(5)).run_on(s(7));
+    assert!(passes_through(&mut script, 0, 0), "its packets vanish");
+    script.end();
+}
+
+// Known issue: journal/bugs/forgotten-switch.md
+#[test]
+#[should_panic(expected = "a forgotten switch is ready")]
+fn a_forgotten_switch_is_not_ready_though_a_fenced_worker_still_lists_it() {
+    let mut script = idle_tier();
+    script.now(&[A], cut(&all_but(A)), s(9)).now(&SWITCHES[..1], Harm::Crash, s(9)).wait(s(2)).forget(0);
+    script.wait(s(6)).now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).wait(ms(1010));
+    assert!(
+        (0..600).all(|_| !script.wait(ms(10)).world.is_ready(SwitchId(0))),
+        "a forgotten switch is ready"
+    );
+}
+
+/// The log would go on saying that it speaks the newer format.
+// Known issue: journal/bugs/recovered-old-build.md
+#[test]
+#[should_panic(expected = "the old build has recovered")]
+fn a_build_that_was_rolled_back_does_not_take_the_place_of_the_newer_one() {
+    let mut script = idle_tier();
+    let mut files = script.world.copy_switch_disk(SwitchId(0));
+    let members = &mut files.table.as_mut().unwrap().table.members;
+    members.get_mut(&NodeId::Switch(SwitchId(0))).unwrap().applicant.formats.newest += 1;
+    script.now(&CONTROL_PLANE, Harm::Crash, s(4)).restart_with(0, files, ms(10));
+    assert!(!has_a_life(script.wait(s(3)), 0), "the old build has recovered");
+    assert!(passes_through(script.wait(s(4)), 0, 0));
+}
+
+// Known issue: journal/bugs/no-revival.md
+#[test]
+#[should_panic(expected = "no lease is revived")]
+fn a_restarted_switch_revives_the_leases_though_another_is_dead() {
+    let mut script = idle_tier();
+    script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).now(&SWITCHES[2..], Harm::Crash, FOR_GOOD).wait(s(4));
+    assert_eq!(script.servers(0), [A]);
+    script.now(&SWITCHES[..1], Harm::Crash, s(3)).wait(s(10));
+    assert!(script.servers(0) == [A], "no lease is revived");
+}
+
+// Known issue: journal/bugs/witness-majority.md
+#[test]
+#[should_panic(expected = "no successor is named")]
+fn a_dead_instance_is_failed_over_though_four_switches_of_twelve_are_dead() {
+    let mut setup = Setup::plain(1);
+    setup.config.switches = 12;
+    let mut script = Script::silent(setup, 0);
+    let witnesses = script.wait(s(3)).world.cluster().table.voters.witnesses();
+    let dead = Vec::from_iter(witnesses.take(4).map(|id| switch(id.0)).chain([A]));
+    assert!(
+        script.now(&dead, Harm::Crash, FOR_GOOD).wait(s(40)).servers(0).len() == 1,
+        "no successor is named"
+    );
+}
