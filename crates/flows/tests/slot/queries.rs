@@ -358,3 +358,105 @@ fn a_socket_that_has_made_many_lookups_is_not_remapped_by_a_failover() {
     let (verdict, out) = successor.send(Tenants, &udp(TENANT, RESOLVER));
     assert!(verdict != Verdict::Forward(Outside) || Seen::read(&out).source == port, "it was remapped");
 }
+
+const OTHER_DNS: SocketAddrV4 = end([192, 0, 2, 2], 53);
+
+/// They share their only backend.
+fn two_dns_vips(slots: u32) -> Config {
+    let mut config = with_defaults(slots);
+    config.vips[1].address = OTHER_DNS.into();
+    config
+}
+
+/// A tier in which the client's lookup at `DNS` was answered 9 s ago.
+fn after_a_lookup(config: &Config) -> Tier {
+    let mut tier = Tier::new(config);
+    tier.balances(&udp(CLIENT, DNS));
+    tier.forwards(Backends, &datagram(BACKEND, CLIENT, &dns(1, true)), Outside);
+    tier.wait(SECOND * 9);
+    tier.expire();
+    tier
+}
+
+/// The client's port asks `OTHER_DNS`, and then the backend answers the earlier lookup again.
+fn passes_the_old_answer(mut tier: Tier) -> bool {
+    tier.balances(&datagram(CLIENT, OTHER_DNS, &dns(2, false)));
+    let (verdict, out) = tier.send(Backends, &datagram(BACKEND, CLIENT, &dns(1, true)));
+    verdict == Verdict::Forward(Outside) && Seen::read(&out).source == OTHER_DNS
+}
+
+// Known issue: journal/bugs/two-dns-vips.md
+#[test]
+#[should_panic(expected = "hairpinned lookups were refused")]
+fn two_dns_vips_that_share_a_backend_take_every_hairpinned_lookup() {
+    let refused = |config: &Config| {
+        let (mut tier, mut refused) = (Tier::new(config), 0);
+        for n in 0..24_000 {
+            tier.wait(SECOND / 400);
+            if n % 400 == 0 {
+                tier.expire();
+            }
+            let query = datagram(nth(TENANT, n), [DNS, OTHER_DNS][n as usize % 2], &dns(n as u16, false));
+            let query = tier.forwards(Tenants, &query, Outside);
+            let (verdict, out) = tier.send(Outside, &query.bytes);
+            if matches!(
+                verdict,
+                Verdict::Reply(_, Discard::BackendClash) | Verdict::Discard(Discard::BackendClash)
+            ) {
+                refused += 1;
+                continue;
+            }
+            let seen = Seen::read(&out);
+            let answer = datagram(seen.destination, seen.source, &dns(n as u16, true));
+            let answer = tier.forwards(Backends, &answer, Outside);
+            tier.forwards(Outside, &answer.bytes, Tenants);
+        }
+        refused
+    };
+    let mut apart = two_dns_vips(512);
+    apart.vips[1].backends = vec![backend(2, 1)];
+    assert_eq!(refused(&apart), 0);
+    assert_eq!(refused(&two_dns_vips(512)), 0, "hairpinned lookups were refused");
+}
+
+// Known issue: journal/bugs/real-dns-after-failover.md
+#[test]
+#[should_panic(expected = "real DNS was refused")]
+fn a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries() {
+    let changed = |at: usize, byte| {
+        let mut message = dns(1, false);
+        message[at] = byte;
+        message
+    };
+    let (notify, update, chaos) = (changed(2, 4 << 3), changed(2, 5 << 3), changed(26, 3));
+    let passing = |mut tier: Tier| {
+        tier.wait(SECOND * 15);
+        tier.maps(&udp(TENANT, RESOLVER));
+        let packets =
+            (0..).zip([&notify, &update, &chaos]).map(|(n, it)| datagram(nth(TENANT, n), RESOLVER, it));
+        packets.filter(|it| tier.send(Tenants, it).0 == Verdict::Forward(Outside)).count()
+    };
+    assert_eq!(passing(Tier::new(&with_defaults(1))), 3);
+    assert_eq!(passing(Tier::successor(&with_defaults(1))), 3, "real DNS was refused");
+}
+
+// Known issue: journal/bugs/late-answer-failover.md
+#[test]
+#[should_panic(expected = "an old answer passed in another VIP's flow")]
+fn a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover() {
+    assert!(!passes_the_old_answer(after_a_lookup(&two_dns_vips(16))));
+    let mut successor = Tier::successor(&two_dns_vips(16));
+    successor.wait(SECOND * 9);
+    assert!(!passes_the_old_answer(successor), "an old answer passed in another VIP's flow");
+}
+
+// Known issue: journal/bugs/late-answer-new-vip.md
+#[test]
+#[should_panic(expected = "an old answer passed in the new VIP's flow")]
+fn a_late_answer_does_not_pass_in_the_flow_of_a_vip_that_was_added_since() {
+    let mut before = two_dns_vips(16);
+    before.vips.truncate(1);
+    let mut tier = after_a_lookup(&before);
+    tier.follow(&[&before, &two_dns_vips(16)]);
+    assert!(!passes_the_old_answer(tier), "an old answer passed in the new VIP's flow");
+}

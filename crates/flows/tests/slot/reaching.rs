@@ -6,7 +6,9 @@ use std::time::Duration;
 use ferry_flows::{Discard, Policy, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::config::{Backend, Vip};
+use ferry_wire::config::{Backend, Vip, VipProtocol};
+use ferry_wire::removal::{Removal, ended_protocols};
+use ferry_wire::table::Change;
 
 use crate::moving::moved;
 use crate::tier::*;
@@ -152,4 +154,99 @@ fn a_successor_releases_no_port_to_which_the_dead_owners_servers_may_send() {
         tier.wait(Duration::from_secs(100));
         assert_eq!([FORWARDED, streamed].map(|port| tier.slots[0].can_release(port, &tier.cx)), expected);
     }
+}
+
+/// The configurations that a forward goes through as it is removed.
+fn removal_of_a_forward() -> [Config; 3] {
+    let mut gone = forwarding(FORWARDED, 16);
+    gone.vips[2].backends[0].make_gone();
+    [forwarding(FORWARDED, 16), gone, config(16)]
+}
+
+/// Follows these configurations, and then ends a VIP's flows.
+fn remove(tier: &mut Tier, history: &[&Config], vip: SocketAddrV4, protocol: VipProtocol) {
+    let mut table = table_after(ferry_wire::VERSION, history);
+    table.apply(&Change::Removed(vec![Removal::Vip { vip: vip.into(), protocol }]));
+    tier.cx.policy = Policy::of(&table);
+}
+
+fn flows_after_removals(mut tier: Tier) -> u32 {
+    for slot in &mut tier.slots {
+        while slot.has_removals_to_apply(&tier.cx.policy) {
+            slot.apply_removals(&mut tier.cx);
+        }
+    }
+    tier.counts().0
+}
+
+// Known issue: journal/bugs/former-ports-one-slot.md
+#[test]
+#[should_panic(expected = "former backends found no port")]
+fn many_former_backends_can_call_one_server_from_their_old_port() {
+    let hosts = |port| (1..=200).map(move |n| end([10, 0, 1, n], port));
+    let refused = |port| {
+        let mut before = forwarding(FORWARDED, 512);
+        before.vips[2].backends = hosts(port).map(|it| Backend::new(it.into(), 1)).collect();
+        let mut tier = Tier::new(&before);
+        remove(&mut tier, &[&before, &config(512)], FORWARDED, VipProtocol::Both);
+        let full = Verdict::Reply(Tenants, Discard::PortsFull);
+        hosts(5060).filter(|&host| tier.send(Tenants, &udp(host, SERVER)).0 == full).count()
+    };
+    assert_eq!(refused(5061), 0);
+    assert_eq!(refused(5060), 0, "former backends found no port");
+}
+
+// Known issue: journal/bugs/readded-keeps-nat.md
+#[test]
+#[should_panic(expected = "the translated flow was not ended")]
+fn a_forward_that_is_added_again_ends_the_translated_flows_from_its_port() {
+    let [forward, gone, without] = removal_of_a_forward();
+    let history = [&forward, &gone, &without, &forward];
+    let flows_left = |first: usize| {
+        let mut tier = Tier::new(history[first]);
+        tier.follow(&history[first..3]);
+        tier.maps(&udp(WEB, SERVER));
+        tier.follow(&history[first..]);
+        flows_after_removals(tier)
+    };
+    assert_eq!(flows_left(2), 0);
+    assert_eq!(flows_left(0), 0, "the translated flow was not ended");
+}
+
+// Known issue: journal/bugs/twin-ends-drain.md
+#[test]
+#[should_panic(expected = "the draining flow was ended")]
+fn removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address() {
+    let [same, other] = [80, 81].map(|port| end([192, 0, 2, 3], port));
+    let flows_left = |address: SocketAddrV4| {
+        let twin = Vip { protocol: VipProtocol::Tcp, ..Vip::new(address.into(), vec![backend(2, 1)]) };
+        let (mut before, mut draining) = (forwarding(same, 16), config(16));
+        before.vips[2].protocol = VipProtocol::Udp;
+        before.vips.push(twin.clone());
+        draining.vips.push(twin.clone());
+        let mut tier = Tier::new(&before);
+        tier.forwards(Outside, &udp(CLIENT, same), Tenants);
+        remove(&mut tier, &[&before, &draining, &config(16)], address, ended_protocols(&draining, twin.id()));
+        flows_after_removals(tier)
+    };
+    assert_eq!(flows_left(other), 1);
+    assert_eq!(flows_left(same), 1, "the draining flow was ended");
+}
+
+// Known issue: journal/bugs/gone-stream-after-death.md
+#[test]
+#[should_panic(expected = "the stream reached its client from the pool")]
+fn a_removed_backends_stream_stays_refused_after_a_failover() {
+    let history = removal_of_a_forward();
+    let passes = |mut tier: Tier| {
+        tier.follow(&history.each_ref());
+        (0..135).any(|_| {
+            tier.wait(Duration::from_secs(1));
+            tier.send(Tenants, &udp(WEB, CLIENT)).0 == Verdict::Forward(Outside)
+        })
+    };
+    let mut owner = Tier::new(&history[0]);
+    owner.forwards(Outside, &udp(CLIENT, FORWARDED), Tenants);
+    assert!(!passes(owner));
+    assert!(!passes(Tier::successor(&history[0])), "the stream reached its client from the pool");
 }
