@@ -1,0 +1,27 @@
++++
+status = "open"
+severity = "low"
+breaks = ["D36"]
+harm = "lost packets"
+summary = "When ARP for a next hop fails, one packet on each path is lost uncounted."
+when = "A next hop answers no ARP request for more than 3 s."
+effect = "One packet on each path to it is lost, and no counter shows it."
+remedy = "Give the next hops permanent neighbour entries."
++++
+
+# arp-probe-lost: the packet that tries an unresolved next hop is lost if ARP fails
+
+## How it showed
+An independent test left ARP unanswered for 3.5 s. The first 4 packets, one for each path, were lost, and no counter rose. None was lost at 1.6 s. 1f2b04bf has this bug too, and lost 317; b46a6d08 mended most of it.
+
+## Cause
+A real packet is what makes the kernel resolve the next hop. The kernel discards it when it gives up, and the sender takes that for a departure.
+
+## Fix
+None was tried. A datagram that may be lost could try the next hop in its place.
+
+## Cost
+Not known.
+
+## Tests
+There is no quick test yet.
