@@ -24,4 +24,4 @@ None was tried. A datagram that may be lost could try the next hop in its place.
 Not known.
 
 ## Tests
-There is no quick test yet.
+- `none_is_lost_when_the_kernel_gives_up_on_the_link_address` in `crates/ferry/tests/commands/egress.rs`

@@ -24,4 +24,4 @@ None was tried. A path could heed only notices about its own next hop or gateway
 Not known.
 
 ## Tests
-There is no quick test yet.
+- `notices_about_other_neighbours_do_not_starve_a_path_on_a_shared_link` in `crates/node/src/driver/egress/tests.rs`

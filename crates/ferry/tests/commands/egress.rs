@@ -125,11 +125,8 @@ fn neither_paths_nor_strangers_take_all_of_an_instances_descriptors() {
     }
 }
 
-/// The next hop is at the far end of a cable. It answers no ARP for a while, as if the request had been lost with the carrier.
-#[test]
-fn packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_address() {
-    let Some(scene) = Scene::new(1500) else { return };
-    let hop = SecondHop::new(&scene);
+fn hop_behind_a_cable(scene: &Scene) -> SecondHop {
+    let hop = SecondHop::new(scene);
     // The rules make this host's packets take the cable, though the address is its own.
     sh("ip link add card type veth peer name router && ip link set card up && ip link set router up &&
         ip address add 10.9.0.1/32 dev card && ip address add 10.9.0.2/32 dev router &&
@@ -141,6 +138,14 @@ fn packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_addre
     scene.shell.write("ferry.toml", &format!("mtu = 1500\n{settings}"));
     scene.shell.ok("config --set ferry.toml --force");
     eventually("the worker has the route", || scene.shell.ok("status").contains("10.9.0.2:4790"));
+    hop
+}
+
+/// The next hop is at the far end of a cable. It answers no ARP for a while, as if the request had been lost with the carrier.
+#[test]
+fn packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_address() {
+    let Some(scene) = Scene::new(1500) else { return };
+    let hop = hop_behind_a_cable(&scene);
     let next = || hop.arrivals.recv_timeout(Duration::from_secs(10)).expect("a packet was lost").2;
     hop.send(0, 0, 100);
     assert_eq!(next(), 0);
@@ -153,4 +158,26 @@ fn packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_addre
     assert_eq!(hop.arrivals.try_iter().count(), 0, "the next hop needs no ARP");
     sh("ip link set router arp on");
     (1..=50).for_each(|number| assert_eq!(next(), number));
+}
+
+// Known issue: journal/bugs/arp-probe-lost.md
+#[test]
+#[should_panic(expected = "the first packet is gone")]
+fn none_is_lost_when_the_kernel_gives_up_on_the_link_address() {
+    // Outside the namespace this gives None only if the run inside has failed as expected.
+    let scene = std::panic::catch_unwind(|| Scene::new(1500)).expect("the run went otherwise");
+    let scene = scene.expect("in the namespace, the first packet is gone");
+    let hop = hop_behind_a_cable(&scene);
+    let next = || hop.arrivals.recv_timeout(Duration::from_secs(10)).unwrap().2;
+    hop.send(0, 0, 100);
+    assert_eq!(next(), 0);
+
+    // The kernel now gives up after 0.3 s, and not after 3 s.
+    sh("echo 100 > /proc/sys/net/ipv4/neigh/card/retrans_time_ms && ip link set router arp off &&
+        ip neighbour flush dev card");
+    (1..=50).for_each(|number| hop.send(0, number, 100));
+    scene.passes(1, 100);
+    thread::sleep(Duration::from_millis(1500));
+    sh("ip link set router arp on");
+    assert_eq!(next(), 1, "the first packet is gone");
 }

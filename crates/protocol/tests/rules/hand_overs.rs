@@ -497,3 +497,17 @@ fn a_switch_that_has_stalled_joins_no_fragments_that_came_a_second_apart() {
         assert_eq!(bench.run(20).len(), passes);
     }
 }
+
+// Known issue: journal/bugs/own-route-remembered.md
+#[test]
+#[should_panic(expected = "the tenant's own flow is dropped")]
+fn a_tenant_may_merge_its_own_routes_after_one_host_has_gone_to_another() {
+    let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));
+    let both = bare.clone() + &tenant("one", 5001, &format!("{wide} }}, {{ {}", via("10.0.0.0/24", OLD)));
+    let other = tenant("two", 5001, &via("10.0.0.250/32", 3));
+    let mut bench = Bench::new(&both);
+    bench.change(&(both + &other), &EVERYONE);
+    let port = bench.open(OLD, 5001, HOST).unwrap();
+    bench.change(&(bare + &tenant("one", 5001, &wide) + &other), &EVERYONE);
+    assert_eq!(bench.open(OLD, 5001, HOST), Some(port), "the tenant's own flow is dropped");
+}

@@ -459,3 +459,27 @@ fn an_answer_to_arp_takes_no_longer_for_a_tenant_with_many_routes() {
     });
     assert!(many < few * 50, "{many:?} against {few:?}");
 }
+
+// Known issue: journal/bugs/vip-same-network.md
+#[test]
+#[should_panic(expected = "it reached the next service")]
+fn a_packet_that_waits_while_its_vip_is_removed_does_not_reach_the_next_in_the_same_network() {
+    use ferry_wire::config::{Backend, Vip};
+    let address: SocketAddrV4 = "198.51.100.1:5004".parse().unwrap();
+    let add = |bench: &mut Bench, backend: SocketAddrV4| {
+        let vip = Vip::new(address.into(), vec![Backend::new(backend.into(), 1)]);
+        bench.log_config(|config| config.vips = vec![vip]);
+    };
+    let mut bench = Bench::new();
+    let to_backends =
+        toml::from_str(&format!("side = 'backends', {}", route("10.0.0.0/8")).replace(", ", "\n"));
+    bench.log_config(|config| config.edge.routes.push(to_backends.unwrap()));
+    add(&mut bench, HOST);
+    bench.change([]);
+    assert!(bench.stream(Some(address)).is_some());
+    let passes = bench.passes_after(&udp(SERVER, address, OUTSIDE), Waits::InTheSwitchsSocket, &|bench| {
+        bench.log_config(|config| config.vips.clear());
+        add(bench, NEIGHBOUR);
+    });
+    assert!(!passes, "it reached the next service");
+}

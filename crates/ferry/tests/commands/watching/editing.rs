@@ -1,7 +1,10 @@
 //! Commands and requests that change a VIP or end flows do what they say, once.
 
+use std::net::SocketAddrV4;
+
 use ferry_wire::Side;
 use ferry_wire::config::{HealthCheck, VipStatus};
+use ferry_wire::packet::build::Transport;
 use ferry_wire::survey::Survey;
 use nix::sys::signal::Signal;
 
@@ -83,4 +86,47 @@ fn a_port_is_not_taken_for_free_while_its_slot_cannot_be_searched() {
     signal_all(Signal::SIGCONT);
     assert!(!refused.status.success());
     scene.shell.fails(&forward, 2, "would be ended");
+}
+
+// Known issue: journal/bugs/health-port-ends-flow.md
+#[test]
+#[should_panic(expected = "the health check took the port")]
+fn a_port_that_has_a_translated_flow_becomes_a_health_port_only_by_force() {
+    let (scene, host) = (Scene::new(""), tenant(1));
+    scene.shell.ok(&format!("vip add 198.51.100.9:99/udp {}:99 --tenant default", host.ip()));
+    scene.hosts.pass(Side::Tenants, host, SERVER, SYN);
+    let line = format!("vip set 198.51.100.9:99 --health-port {}", host.port());
+    assert!(!scene.shell.command(&line).output().unwrap().status.success(), "the health check took the port");
+}
+
+// Known issue: journal/bugs/crowded-search.md
+/// The search keeps the findings of the first slots, so it misses most of these flows, and one is enough.
+#[test]
+#[should_panic(expected = "the search missed the flow")]
+fn many_balanced_flows_do_not_hide_the_translated_one_that_a_new_backend_would_end() {
+    let (scene, host) = (Scene::new(""), tenant(1));
+    let busy = "198.51.100.8:99";
+    scene.shell.ok(&format!("vip add {busy}/udp {host}"));
+    for number in 0..10_000 {
+        let client = SocketAddrV4::new(*SERVER.ip(), 2000 + number);
+        scene.hosts.pass(Side::Outside, client, busy.parse().unwrap(), Transport::Udp);
+    }
+    for port in 7000..7020 {
+        scene.hosts.pass(Side::Tenants, host, SocketAddrV4::new(*SERVER.ip(), port), SYN);
+        let mut add = scene.shell.command(&format!("vip add 198.51.100.9:99/tcp {host} --tenant default"));
+        assert!(!add.output().unwrap().status.success(), "the search missed the flow");
+        let select = format!(r#"{{"select":{{"port":{port}}}}}"#);
+        assert_eq!(scene.send_with_key(&port.to_string(), "POST", "/v1/flows/kill", &select).0, 200);
+    }
+}
+
+// Known issue: journal/bugs/many-backends.md
+/// A search for each backend takes four million queries, which no machine answers in time.
+#[test]
+#[should_panic(expected = "no leader answered")]
+fn a_tenants_vip_with_many_backends_needs_no_force() {
+    let scene = Scene::new("slots = 4096");
+    scene.hosts.open(tenant(2000));
+    let backends = String::from_iter((0..1000).map(|number| format!(" {}", tenant(number))));
+    scene.shell.ok(&format!("vip add 198.51.100.9:99/udp --tenant default --patience 3s{backends}"));
 }

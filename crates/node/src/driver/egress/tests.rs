@@ -396,3 +396,19 @@ fn only_one_packet_waits_in_the_kernel_for_arp() {
 fn so_it_is_for_a_path_with_no_socket_of_its_own() {
     assert_eq!(given_during_arp(0), 1, "the kernel may drop them");
 }
+
+// Known issue: journal/bugs/neighbour-churn.md
+/// Another sender's queue delays each packet by up to 20 ms.
+#[test]
+#[should_panic(expected = "starved by a notice every 10 ms")]
+fn notices_about_other_neighbours_do_not_starve_a_path_on_a_shared_link() {
+    for every in [250, 10] {
+        let (mut bench, mut turns) = (Bench::new(&[0]), (0..every).cycle());
+        bench.egress.has_lost_a_neighbour = Box::new(move || turns.next() == Some(1));
+        for turn in 1..=8000 {
+            bench.link_packets = if turn % 20 == 0 { LINK_PACKETS } else { 0 };
+            bench.run(TURN, 1);
+        }
+        assert_eq!(bench.egress.dropped, 0, "starved by a notice every {every} ms");
+    }
+}

@@ -123,3 +123,19 @@ fn a_spare_that_has_lost_one_of_two_checked_next_hops_is_filled() {
     ask_unforced(&mut script, Goal::Scale(2));
     assert_eq!(script.wait(s(3)).serving(), [0, 1], "the spare was barred");
 }
+
+// Known issue: journal/bugs/ignored-heir.md
+#[test]
+#[should_panic(expected = "the cut-off spare inherited")]
+fn a_drained_instance_inherits_before_a_spare_that_the_next_hops_ignore() {
+    let mut setup = Setup { threads: vec![1; 3], ..Setup::plain(12) };
+    setup.config.edge.routes.iter_mut().for_each(|route| route.via = vec![NEXT_HOPS[1]]);
+    let mut script = Script::silent(setup, 0);
+    script.begin(Goal::Scale(2)).wait(s(1)).begin(Goal::Drain(InstanceId(1))).wait(s(1));
+    ignore(&mut script, 2);
+    assert_eq!(script.wait(s(10)).serving(), [0]);
+    assert!(script.status().instances[2].cut_off.is_some());
+    let heirs = script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).serving();
+    assert_ne!(heirs, [2], "the cut-off spare inherited");
+    assert_eq!(heirs, [1]);
+}
