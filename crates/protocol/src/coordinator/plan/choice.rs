@@ -103,7 +103,7 @@ impl Fleet<'_> {
             any_host: matches!(goal, Goal::Scale(_)),
             ignored: is_forced,
             unreached: !is_emptying,
-            unheard: false,
+            unheard: self.cluster.must_empty(),
         };
         let proposal = self.propose_with(goal, size, preferred);
         let must_empty = self.cluster.must_empty() && !goal.is_autoscale();
@@ -119,9 +119,7 @@ impl Fleet<'_> {
             false => (proposal, preferred),
         };
         match proposal {
-            Err(_) if is_emptying => {
-                self.propose_with(goal, size, Leeway { unreached: true, unheard: must_empty, ..leeway })
-            }
+            Err(_) if is_emptying => self.propose_with(goal, size, Leeway { unreached: true, ..leeway }),
             proposal => proposal,
         }
     }

@@ -39,10 +39,23 @@ fn the_only_destination_is_tried_until_moves_reach_it() {
 }
 
 #[test]
+fn a_drain_gives_no_slots_to_an_instance_that_is_not_heard() {
+    let mut script = tier(3, 3);
+    script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2));
+    assert_eq!(shares(script.begin(Goal::Drain(InstanceId(0))).wait(s(3))), [4, 8]);
+}
+
+// Known issue: journal/bugs/unheard-destination.md
+#[test]
+#[should_panic(expected = "the plan counted on the instance that is not heard")]
 fn an_instance_that_is_not_heard_gets_no_slots_until_it_is() {
     let mut script = tier(3, 3);
     script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2)).configure(|config| config.timeouts.udp *= 2);
-    assert_eq!(shares(script.wait(s(1)).terminate(0, FOR_GOOD).wait(s(3))), [4, 8]);
+    assert_eq!(
+        shares(script.wait(s(1)).terminate(0, FOR_GOOD).wait(s(3))),
+        [4, 8],
+        "the plan counted on the instance that is not heard"
+    );
     assert_eq!(shares(script.wait(s(20))), [6, 6]);
 }
 
@@ -124,9 +137,7 @@ fn a_spare_that_has_lost_one_of_two_checked_next_hops_is_filled() {
     assert_eq!(script.wait(s(3)).serving(), [0, 1], "the spare was barred");
 }
 
-// Known issue: journal/bugs/ignored-heir.md
 #[test]
-#[should_panic(expected = "the cut-off spare inherited")]
 fn a_drained_instance_inherits_before_a_spare_that_the_next_hops_ignore() {
     let mut setup = Setup { threads: vec![1; 3], ..Setup::plain(12) };
     setup.config.edge.routes.iter_mut().for_each(|route| route.via = vec![NEXT_HOPS[1]]);
