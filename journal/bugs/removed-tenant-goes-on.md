@@ -15,7 +15,9 @@ A peer's `speaks_for` could open such flows too, for a range that never had a ro
 
 ## Fix
 
-A host opens no flow unless its own tenant has a route to it. No answer could have reached such a host anyway. A side with no routes at all is still open to any host, but the tenants' side only in a tier that has never had a named tenant.
+A host opens no flow unless its own tenant has a route to it. No answer could have reached such a host anyway. A side with no routes at all is still open to any host, except those in a range that a named tenant has lost, for as long as the table remembers that removal.
+
+The first rule closed the tenants' side once the tier had had a named tenant. That refused honest hosts of the default tenant, which an existing test showed.
 
 It costs one route lookup for each new flow. One-way UDP from a host with no route no longer passes.
 

@@ -122,11 +122,6 @@ impl Tenants {
         self.all.is_empty()
     }
 
-    /// Whether any has ever been added.
-    pub fn has_had_any(&self) -> bool {
-        self.last != TenantId::DEFAULT
-    }
-
     pub fn get(&self, name: &str) -> Option<&Arc<Named>> {
         self.all.binary_search_by_key(&name, |it| &it.name).ok().map(|at| &self.all[at])
     }
