@@ -14,8 +14,9 @@ remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 ## Why this is still a bug
 
 If the log and every node are lost, nothing can be done: the backend's packet is the same as one with which that host calls out. But the log can be lost while nodes survive, and their tables list the backend's port.
-A restore now [takes those ports over](../decisions/restore-comparison.md), as if their backends had been removed. That leaves out a tier that is founded anew, which takes nothing from
-another tier's nodes, and a tenant that the backup lacks, since ports are listed by the tenant's number. Neither has been tried.
+A restore now [takes those ports over](../decisions/restore-comparison.md), as if their backends had been removed. A tier that is founded anew takes up to 4,096 of them from the old nodes' introductions,
+by their tenants' names, if it hears one before it deals out its slots. Such a host then cannot call out by UDP from that port for two minutes.
+That leaves out a tier that hears no survivor, and a tenant that the backup or the new file lacks. Neither has been tried.
 The new tier does refuse such packets for `timeouts.udp`, as any successor does, so the backend is told first.
 
 ## How it showed
@@ -29,6 +30,7 @@ ports of retired backends, which is mended.
 
 ## Tests
 
+- `no_packet_crosses_between_tenants_that_have_the_same_addresses` in `crates/sim/tests/seeds.rs`, whose seed 10300000000000000056 fails unless a new tier takes the ports over
 - `a_vip_that_was_added_since_the_backup_counts_as_removed_with_its_backends` in `crates/protocol/tests/rules/restores/comparisons.rs`
 - `a_restore_remembers_the_ports_of_retired_backends` in `crates/protocol/tests/rules/restores.rs`
 - `an_answer_of_a_backend_that_a_lost_log_knew_does_not_leave_by_the_nat` in `crates/flows/tests/slot/reaching.rs`, expected to fail

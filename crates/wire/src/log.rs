@@ -233,6 +233,9 @@ pub struct Predecessor {
     /// Only a leader or a node of format 7 needs these and `public`. Later ones compare the whole table, and log neither.
     #[serde(default)]
     pub lost_hosts: BTreeSet<(crate::table::Version, crate::tenant::Name, ipnet::IpNet)>,
+    /// The ports from which its backends may still send UDP to their clients, each with its tenant's name. Since format 8.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub backend_ports: BTreeSet<(Option<String>, SocketAddr)>,
 }
 
 impl From<&RoutingTable> for Predecessor {
@@ -247,14 +250,21 @@ impl From<&RoutingTable> for Predecessor {
             timeouts: table.longest,
             public: table.config.public.iter().map(|public| public.address).collect(),
             lost_hosts: table.removals.iter().rev().filter_map(lost_hosts).take(MOST_REMEMBERED).collect(),
+            backend_ports: BTreeSet::new(),
         }
     }
 }
 
 impl Predecessor {
+    /// What a node that has outlived its log reports.
+    pub fn reported_from(table: &RoutingTable) -> Self {
+        Self { backend_ports: table.named_udp_ports().take(MOST_REMEMBERED).collect(), ..table.into() }
+    }
+
     pub fn add(&mut self, more: &Self) {
         self.switches.extend(&more.switches);
         self.lost_hosts.extend(&more.lost_hosts);
+        self.backend_ports.extend(more.backend_ports.iter().cloned());
         self.lease = self.lease.max(more.lease);
         self.timeouts = self.timeouts.max(more.timeouts);
         self.public.extend(self.lacked_addresses(more));
@@ -263,6 +273,7 @@ impl Predecessor {
     pub fn covers(&self, other: &Self) -> bool {
         self.switches.is_superset(&other.switches)
             && self.lost_hosts.is_superset(&other.lost_hosts)
+            && self.backend_ports.is_superset(&other.backend_ports)
             && self.lacked_addresses(other).is_empty()
             && self.lease >= other.lease
             && self.timeouts.max(other.timeouts) == self.timeouts

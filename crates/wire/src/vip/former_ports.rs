@@ -5,19 +5,21 @@
 //! translates it if it is not. The port is thus free for calling out at once, and need not be forgotten for that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
 use super::service_ports::MAX_RETIRED_PORTS;
 use super::{ServicePort, VipProtocol};
-use crate::Config;
 use crate::format::FIRST_TAGGED;
 use crate::removal::Removal;
 use crate::table::RoutingTable;
+use crate::tenant::DEFAULT_NAME;
+use crate::{Config, TenantId};
 
 /// A port, its protocols, and the VIP from which it drains, unless its flows there have been ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FormerPort(pub ServicePort, pub VipProtocol, pub Option<std::net::SocketAddr>);
+pub struct FormerPort(pub ServicePort, pub VipProtocol, pub Option<SocketAddr>);
 
 /// Why a port's packets are steered like a backend's. If it has several roles, the last of these counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,6 +36,27 @@ impl RoutingTable {
     /// The ports whose packets are steered like a backend's, beside the low ones of `edge.backends_vni`.
     pub fn steered_ports(&self) -> impl Iterator<Item = (ServicePort, VipProtocol, PortRole)> {
         self.steered_ports_under(&self.config)
+    }
+
+    /// Those that have UDP, by their tenants' names, since another tier numbers its tenants differently.
+    pub(crate) fn named_udp_ports(&self) -> impl Iterator<Item = (Option<String>, SocketAddr)> {
+        let named = self.config.tenants.iter().map(|it| (it.id, it.name.to_string()));
+        let names: BTreeMap<_, _> = named.chain([(TenantId::DEFAULT, DEFAULT_NAME.into())]).collect();
+        self.steered_ports().filter(|it| it.1 != VipProtocol::Tcp).filter_map(
+            move |(ServicePort(tenant, port), ..)| match tenant {
+                Some(id) => Some((Some(names.get(&id)?.clone()), port)),
+                None => Some((None, port)),
+            },
+        )
+    }
+
+    /// Those of another tier's ports whose tenants this one has, and whose UDP it would take for a host calling out.
+    pub fn lacked_udp_ports(&self, ports: &BTreeSet<(Option<String>, SocketAddr)>) -> Vec<FormerPort> {
+        let former = |(name, port): &(Option<String>, SocketAddr)| {
+            let tenant = self.config.tenant_named(name.as_deref())?;
+            Some(FormerPort(ServicePort(tenant, *port), VipProtocol::Udp, None))
+        };
+        ports.difference(&self.named_udp_ports().collect()).filter_map(former).collect()
     }
 
     fn steered_ports_under(

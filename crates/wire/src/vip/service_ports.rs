@@ -26,7 +26,11 @@ pub struct ServicePort(pub Option<TenantId>, pub SocketAddr);
 impl Config {
     /// Whose hosts a VIP's backends are, where `Some(None)` is `edge.backends_vni`. It is None if there is no such tenant.
     pub fn tenant_of(&self, vip: &Vip) -> Option<Option<TenantId>> {
-        match vip.tenant.as_deref() {
+        self.tenant_named(vip.tenant.as_deref())
+    }
+
+    pub(super) fn tenant_named(&self, name: Option<&str>) -> Option<Option<TenantId>> {
+        match name {
             None => Some(None),
             Some(DEFAULT_NAME) => Some(Some(TenantId::DEFAULT)),
             Some(name) => self.tenants.get(name).map(|named| Some(named.id)),
