@@ -1,0 +1,29 @@
+# Any extra message redraws the seeds
+
+## The problem
+The simulator draws latencies and faults from one stream of chance. So a change that sends one more message gives a seed other faults from that moment on.
+About one fresh seed in 2,000 meets an open bug, and `make test` runs over 20,000. The suite was green partly by luck.
+
+This showed when the format was raised to 8. A new tier then logged `Finalized` after `Founded`, which took one version of the table and changed nothing else. With that (4d2ba592), these failed:
+
+| seed or race | failure |
+| --- | --- |
+| 1910001291 | A packet took 292 ms. |
+| 1900000319 | A packet took 257 ms. |
+| 1000001900000181 | A packet was shed, though its worker was never overloaded. |
+| `a_router_that_answers_100_pings_a_second_adds_no_wait_when_an_overloaded_tier_grows` | The scale had not ended after 4 s. |
+
+The four marked seeds passed. None of this was traced. **These are real failures of the product, and can be replayed at that commit.**
+
+## The options
+- To mark or change the seeds would hide failures.
+- To give new messages a stream of chance of their own was begun for the switches' catch-up, and dropped. It would have steered two failing seeds away from a real breach.
+- To mend the bugs of overload is right, and has yet to be done.
+
+## What was done
+A new tier names its format in `Founded`, and the fixes send nothing extra unless their trigger occurs. That mends none of the failures above.
+
+Two fixes were undone because seeds failed with them: [a recovered switch's catch-up](../bugs/rewound-hosts.md), with the changes to fences that shared its commit, and a part of [unheard-destination](../bugs/unheard-destination.md).
+A third failure was mended, in [forgotten-backend](../bugs/forgotten-backend.md). So [stall-sheds](../bugs/stall-sheds.md) probably stands in the way of worse bugs, and should come before them.
+
+A build of `simulate` alone without optimization takes under a minute. Comparing two builds' transcripts of a seed shows at once which change redrew it.
