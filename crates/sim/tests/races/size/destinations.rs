@@ -47,15 +47,22 @@ fn a_drain_gives_no_slots_to_an_instance_that_is_not_heard() {
 
 // Known issue: journal/bugs/unheard-destination.md
 #[test]
-#[should_panic(expected = "the plan counted on the instance that is not heard")]
+#[should_panic(expected = "the instance that is not heard got slots")]
+fn nor_does_a_sigterm_give_it_any() {
+    let mut script = tier(3, 3);
+    script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2));
+    assert_eq!(
+        shares(script.terminate(0, FOR_GOOD).wait(s(3))),
+        [4, 8],
+        "the instance that is not heard got slots"
+    );
+}
+
+#[test]
 fn an_instance_that_is_not_heard_gets_no_slots_until_it_is() {
     let mut script = tier(3, 3);
     script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2)).configure(|config| config.timeouts.udp *= 2);
-    assert_eq!(
-        shares(script.wait(s(1)).terminate(0, FOR_GOOD).wait(s(3))),
-        [4, 8],
-        "the plan counted on the instance that is not heard"
-    );
+    assert_eq!(shares(script.wait(s(1)).terminate(0, FOR_GOOD).wait(s(3))), [4, 8]);
     assert_eq!(shares(script.wait(s(20))), [6, 6]);
 }
 
