@@ -70,3 +70,5 @@ until that one has left, so there is never a backlog behind ARP for another core
 That wait counts against the next hop and not against the link, or a dead host would never be found silent.
 
 Two cases are not covered: the socket that paths share when descriptors run out, and an entry that is deleted under a busy path, as by `ip neighbour flush`.
+
+The kernel also forgets an entry when the carrier goes. [link-flap](link-flap.md) replaced the guess from silence by the kernel's own notices, for connected sockets too, and so covers a deleted entry.

@@ -124,3 +124,33 @@ fn neither_paths_nor_strangers_take_all_of_an_instances_descriptors() {
         assert!(open < LIMIT - 16, "{open} descriptors are open");
     }
 }
+
+/// The next hop is at the far end of a cable. It answers no ARP for a while, as if the request had been lost with the carrier.
+#[test]
+fn packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_address() {
+    let Some(scene) = Scene::new(1500) else { return };
+    let hop = SecondHop::new(&scene);
+    // The rules make this host's packets take the cable, though the address is its own.
+    sh("ip link add card type veth peer name router && ip link set card up && ip link set router up &&
+        ip address add 10.9.0.1/32 dev card && ip address add 10.9.0.2/32 dev router &&
+        cd /proc/sys/net/ipv4/conf && echo 1 | tee all/accept_local all/route_localnet && echo 0 | tee */rp_filter &&
+        echo 2 > card/arp_announce && ip route add 10.9.0.2 dev card table 9 &&
+        ip rule add pref 1 iif lo ipproto udp table 9 && ip rule add pref 2 table local && ip rule del pref 0");
+    let route = SECOND_ROUTE.replace("127.0.0.1", "10.9.0.2");
+    let settings = SETTINGS.replace("edge.routes = [", &format!("edge.routes = [{route}, "));
+    scene.shell.write("ferry.toml", &format!("mtu = 1500\n{settings}"));
+    scene.shell.ok("config --set ferry.toml --force");
+    eventually("the worker has the route", || scene.shell.ok("status").contains("10.9.0.2:4790"));
+    let next = || hop.arrivals.recv_timeout(Duration::from_secs(10)).expect("a packet was lost").2;
+    hop.send(0, 0, 100);
+    assert_eq!(next(), 0);
+
+    // So short a queue is overrun by one path, as the usual one is by several.
+    sh("echo 8192 > /proc/sys/net/ipv4/neigh/card/unres_qlen_bytes && ip link set router arp off &&
+        ip neighbour flush dev card");
+    (1..=50).for_each(|number| hop.send(0, number, 100));
+    scene.passes(1, 100);
+    assert_eq!(hop.arrivals.try_iter().count(), 0, "the next hop needs no ARP");
+    sh("ip link set router arp on");
+    (1..=50).for_each(|number| assert_eq!(next(), number));
+}

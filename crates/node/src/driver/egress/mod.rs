@@ -18,7 +18,7 @@ use foldhash::HashMap;
 
 use self::queue::{Datagram, Queue};
 use self::socket::{PathSocket, Socket};
-use crate::sys::{Outgoing, UdpCounts};
+use crate::sys::{NeighbourWatch, Outgoing, UdpCounts};
 
 /// How often the queues are [judged](Queue::judge).
 const JUDGE_EVERY: Duration = Duration::from_millis(250);
@@ -38,6 +38,8 @@ pub struct Egress<S = PathSocket> {
     paths: HashMap<EgressPath, Path<S>>,
     /// The paths that have something to send, or a barrier ping that may still be on this host.
     busy: Vec<EgressPath>,
+    /// See [`NeighbourWatch::has_lost_any`].
+    has_lost_a_neighbour: Box<dyn FnMut() -> bool + Send>,
     tried_at: Time,
     /// The clock of the queues. It stands still while the worker is stalled or has no lease.
     link_time: Time,
@@ -58,25 +60,17 @@ struct Path<S> {
     barrier_pings: u32,
     queue: Queue,
     asked_mtu_at: Option<Time>,
-    check_neighbour: Check,
     is_used: bool,
     is_busy: bool,
 }
 
-/// How often, until the next judgement, a path checks that the host has its silent next hop's link address.
-///
-/// A check empties the socket twice, so one in every turn would keep a working link idle for most of the time.
-#[derive(Clone, Copy, PartialEq)]
-enum Check {
-    Done,
-    Once,
-    /// The address was unknown at the last judgement.
-    EveryTurn,
-}
-
 impl Egress {
     pub fn bind(host: IpAddr) -> io::Result<Self> {
-        Ok(Self::new((0..SOURCE_PORTS).map(|_| PathSocket::reserve(host)).collect::<Result<_, _>>()?))
+        let ports = (0..SOURCE_PORTS).map(|_| PathSocket::reserve(host)).collect::<Result<_, _>>()?;
+        let mut neighbours = NeighbourWatch::open().map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot watch the neighbour table by netlink: {error}"))
+        })?;
+        Ok(Self::new(ports, Box::new(move || neighbours.has_lost_any())))
     }
 
     pub fn counters(&self, counters: &mut Vec<Counter>) {
@@ -90,11 +84,12 @@ impl Egress {
 }
 
 impl<S: Socket> Egress<S> {
-    fn new(ports: Vec<S>) -> Self {
+    fn new(ports: Vec<S>, has_lost_a_neighbour: Box<dyn FnMut() -> bool + Send>) -> Self {
         Self {
             ports,
             paths: HashMap::default(),
             busy: Vec::new(),
+            has_lost_a_neighbour,
             tried_at: Time::ZERO,
             link_time: Time::ZERO,
             judge_at: Time::ZERO,
@@ -118,6 +113,10 @@ impl<S: Socket> Egress<S> {
         let is_leased = || clock() < out.leased_until;
         self.sort(out);
         self.advance_link_time(clock(), is_leased());
+        // A next hop may be behind a gateway, so any entry may be the one that a path needs.
+        if !self.busy.is_empty() && (self.has_lost_a_neighbour)() {
+            self.paths.values_mut().filter_map(|path| path.socket.as_mut()).for_each(S::doubt_neighbour);
+        }
         self.judge();
         self.on_barrier_pings = Duration::ZERO;
         let (mut wake, mut queued_bytes) = (Time::NEVER, 0);
@@ -129,12 +128,6 @@ impl<S: Socket> Egress<S> {
                 self.dropped += dropped as u64;
                 if !path.socket.as_ref().is_some_and(S::awaits_neighbour) {
                     machine.handle_full_link(now, id.via);
-                }
-            }
-            if let Some(socket) = path.socket.as_mut().filter(|_| path.check_neighbour != Check::Done) {
-                socket.doubt_neighbour_if(|| machine.is_next_hop_silent(id.via));
-                if path.check_neighbour == Check::Once {
-                    path.check_neighbour = Check::Done;
                 }
             }
             let errors = self.counts.send_errors;
@@ -206,7 +199,6 @@ impl<S: Socket> Egress<S> {
             barrier_pings: 0,
             queue: Queue::default(),
             asked_mtu_at: None,
-            check_neighbour: Check::Done,
             is_used: false,
             is_busy: false,
         });
@@ -234,10 +226,8 @@ impl<S: Socket> Egress<S> {
             self.judge_at = self.link_time + JUDGE_EVERY;
             let growth: isize = self.paths.values().map(|path| path.queue.growth(self.link_time)).sum();
             for path in self.paths.values_mut() {
-                path.check_neighbour = Check::Once;
                 // What waits for a link address says nothing of the link's rate.
                 if path.socket.as_ref().is_some_and(S::awaits_neighbour) {
-                    path.check_neighbour = Check::EveryTurn;
                     path.queue.acquit();
                 }
                 path.queue.judge(self.link_time, growth < 0);

@@ -35,8 +35,8 @@ pub trait Socket: Sized {
         None
     }
 
-    /// See [`Udp::doubt_neighbour`]. `is_silent` is asked only if the answer matters.
-    fn doubt_neighbour_if(&mut self, _is_silent: impl FnOnce() -> bool) {}
+    /// See [`Udp::doubt_neighbour`].
+    fn doubt_neighbour(&mut self);
 
     /// See [`Udp::awaits_neighbour`].
     fn awaits_neighbour(&self) -> bool {
@@ -89,10 +89,8 @@ impl Socket for PathSocket {
         sys::path_mtu(self.from, to).ok()
     }
 
-    fn doubt_neighbour_if(&mut self, is_silent: impl FnOnce() -> bool) {
-        if self.udp.minds_its_core() && is_silent() {
-            self.udp.doubt_neighbour();
-        }
+    fn doubt_neighbour(&mut self) {
+        self.udp.doubt_neighbour();
     }
 
     fn awaits_neighbour(&self) -> bool {

@@ -73,30 +73,24 @@ impl Socket for Fake {
         self.0.queued.borrow()[self.1] * PACKET_BYTES
     }
 
-    fn doubt_neighbour_if(&mut self, is_silent: impl FnOnce() -> bool) {
-        if is_silent() && self.2 == Neighbour::Known {
-            self.2 = Neighbour::Unknown;
-        }
+    fn doubt_neighbour(&mut self) {
+        self.2 = Neighbour::Unknown;
     }
 
     fn awaits_neighbour(&self) -> bool {
-        self.2 == Neighbour::Tried
+        self.2 != Neighbour::Known
     }
 }
 
-/// What the egress last said of its barrier pings, and whether the next hop is silent.
+/// What the egress last said of its barrier pings.
 #[derive(Default)]
-struct Told(Option<[bool; 2]>, bool);
+struct Told(Option<[bool; 2]>);
 
 impl Machine for Told {
     fn handle_message(&mut self, _: Time, _: NodeId, _: Message) {}
 
     fn handle_unsent_barrier_pings(&mut self, _: EgressPath, queued_since: Time, on_host_since: Time) {
         self.0 = Some([queued_since, on_host_since].map(|since| since < Time::NEVER));
-    }
-
-    fn is_next_hop_silent(&self, _: SocketAddr) -> bool {
-        self.1
     }
 
     fn poll(&mut self, _: Time, _: &mut Outbox) -> Time {
@@ -131,7 +125,7 @@ fn path(port: u8) -> EgressPath {
 impl Bench {
     fn new(ports: &'static [u8]) -> Self {
         let host = Rc::new(Host { descriptors: Cell::new(usize::MAX), ..Host::default() });
-        let egress = Egress::new((0..SOURCE_PORTS).map(|_| Fake::new(&host)).collect());
+        let egress = Egress::new((0..SOURCE_PORTS).map(|_| Fake::new(&host)).collect(), Box::new(|| false));
         let out = Outbox { leased_until: Time::NEVER, ..Outbox::default() };
         let (told, given, arrived, last, last_delay) = Default::default();
         Self { host, egress, out, told, link_packets: LINK_PACKETS, ports, given, arrived, last, last_delay }
@@ -147,6 +141,12 @@ impl Bench {
             });
         }
         self
+    }
+
+    /// The kernel tells of some lost link address four times a second, as it does beside a dozen dead next hops.
+    fn keep_losing_neighbours(&mut self) {
+        let mut turns = (0..250).cycle();
+        self.egress.has_lost_a_neighbour = Box::new(move || turns.next() == Some(1));
     }
 
     fn mark(&mut self) -> &mut Self {
@@ -360,9 +360,9 @@ fn what_a_full_link_drops_does_not_count_as_having_left_the_kernel() {
 }
 
 #[test]
-fn a_next_hop_that_answers_no_pings_still_gets_all_that_its_link_can_carry() {
+fn a_next_hop_beside_dead_ones_still_gets_all_that_its_link_can_carry() {
     let mut bench = Bench::new(&[0]);
-    bench.told.1 = true;
+    bench.keep_losing_neighbours();
     bench.run(ms(8000), 90);
     assert!(bench.last_delay < ms(10), "packets wait for {:?}", bench.last_delay);
     bench.loses_nothing();
@@ -371,7 +371,7 @@ fn a_next_hop_that_answers_no_pings_still_gets_all_that_its_link_can_carry() {
 #[test]
 fn and_its_full_link_keeps_a_short_queue() {
     let mut bench = Bench::new(&[0, 1, 2, 3]);
-    bench.told.1 = true;
+    bench.keep_losing_neighbours();
     bench.run(ms(2000), 150);
     assert!(bench.last_delay < ms(40), "packets wait for {:?}", bench.last_delay);
 }
