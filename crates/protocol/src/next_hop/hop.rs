@@ -27,6 +27,8 @@ pub struct Hop {
     /// Whether nothing has been answered since the last copies. More would then most likely only use up answers.
     pub are_copies_unanswered: bool,
     pub probed_at: Option<Time>,
+    /// When it last fell silent, or answered again.
+    pub liveness_changed_at: Time,
     pub limits_until: Time,
     pub alive_elsewhere_until: Time,
     pub given_up_until: Time,
@@ -42,6 +44,7 @@ impl Hop {
             copied_until: Time::ZERO,
             are_copies_unanswered: false,
             probed_at: None,
+            liveness_changed_at: Time::ZERO,
             limits_until: Time::ZERO,
             alive_elsewhere_until: Time::ZERO,
             given_up_until: Time::ZERO,

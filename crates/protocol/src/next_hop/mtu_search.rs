@@ -61,12 +61,13 @@ impl MtuSearch {
     }
 
     /// A lower figure holds at once. A higher one must be confirmed if it can be, since the host forgets what routers
-    /// have said.
+    /// have said. What probes have ruled out stays so while the next hop is silent.
     pub fn note_host(&mut self, host: usize, is_silent: bool) {
+        let follows_host = is_silent && self.mtu == self.host || host > LARGEST_FRAME_BYTES;
         if host != self.host {
             (self.host, self.search_at, self.probe) = (host, Time::ZERO, None);
         }
-        self.mtu = if is_silent || host > LARGEST_FRAME_BYTES { host } else { self.mtu.min(host) };
+        self.mtu = if follows_host { host } else { self.mtu.min(host) };
     }
 
     /// Call it for each echo on the next hop's first path. Returns the size to give the echo, if it is to be a probe.
@@ -196,6 +197,13 @@ mod tests {
     #[test]
     fn nor_does_a_firewall_that_drops_all_large_echoes() {
         assert_eq!(mtus(9000, 99, |_, bytes| bytes <= 1024), [9000; 99]);
+    }
+
+    #[test]
+    fn what_probes_have_found_outlasts_a_silence() {
+        let mut search = MtuSearch { mtu: 1500, ..MtuSearch::new(9000) };
+        search.note_host(9000, true);
+        assert_eq!(search.mtu(), 1500);
     }
 
     #[test]

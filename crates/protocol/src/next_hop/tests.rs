@@ -1,9 +1,13 @@
-//! Edge bundles that wait for the end of a pass over the rings.
+//! What leaves a worker, and when: edge bundles, pings, and packets whose next hop is silent.
 
+use std::net::SocketAddr;
+use std::ops::Range;
 use std::time::Duration;
 
+use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::log::Move;
 use ferry_wire::packet::build::{Packet, Transport};
+use ferry_wire::packet::{icmp, ipv4};
 use ferry_wire::table::Applicant;
 use ferry_wire::{
     ConfigFile, Epoch, Incarnation, InstanceId, NodeId, Owner, Side, SlotId, Time, WorkerId, edge,
@@ -23,10 +27,19 @@ fn at(us: u64) -> Time {
     Time::ZERO + Duration::from_micros(us)
 }
 
+fn egress(routes: &str, payload_bytes: usize) -> Egress {
+    Egress::new(&toml::from_str::<ConfigFile>(routes).unwrap().resolve([1, 2]).unwrap(), payload_bytes)
+}
+
+fn membership() -> Membership {
+    let address = ([127, 0, 0, 1], 1).into();
+    let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
+    Membership::new(NodeId::Worker(ME.worker), applicant, 1)
+}
+
 /// It has the packets, and is in a pass that must end by 1,000 µs.
 fn in_a_pass() -> Egress {
-    let config = toml::from_str::<ConfigFile>(ROUTE).unwrap().resolve([1, 2]).unwrap();
-    let mut egress = Egress::new(&config, 1400);
+    let mut egress = egress(ROUTE, 1400);
     flush(&mut egress, at(0));
     PACKETS.into_iter().for_each(|number| send(&mut egress, SlotId(0), &[number; 600]));
     egress.wait_for_pass(Some(at(1000)));
@@ -42,10 +55,7 @@ fn send(egress: &mut Egress, slot: SlotId, payload: &[u8]) {
 
 /// Gives those of the [`PACKETS`] that leave, and when to flush again.
 fn flush(egress: &mut Egress, now: Time) -> (Vec<u8>, Time) {
-    let address = ([127, 0, 0, 1], 1).into();
-    let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
-    let (mut membership, mut out) =
-        (Membership::new(NodeId::Worker(ME.worker), applicant, 1), Outbox::default());
+    let (mut membership, mut out) = (membership(), Outbox::default());
     let wake = egress.flush(now, Duration::ZERO, ME, &mut membership, &mut out, &mut 0);
     let packets = out.egress.iter().flat_map(|(_, bundle)| edge::packets(bundle));
     (packets.filter_map(|it| it.unwrap().1.get(600).copied()).collect(), wake)
@@ -67,4 +77,74 @@ fn no_bundle_waits_for_its_pass_once_a_barrier_ping_is_behind_it() {
     // The pass would be over if no other path had a bundle filling.
     (1..64).for_each(|slot| send(&mut egress, SlotId(slot), &[]));
     assert_eq!(flush(&mut egress, at(500)).0, PACKETS);
+}
+
+fn hop(number: u8) -> SocketAddr {
+    ([127, 0, 0, number], 4789).into()
+}
+
+fn checked_route() -> String {
+    let via = "'127.0.0.1:4789', '127.0.0.2:4789', '127.0.0.3:4789'";
+    ROUTE.replace("'127.0.0.1:4789'", via).replace("bundled", "health_check")
+}
+
+/// Runs for these seconds. `answers` is given each ping's next hop and datagram.
+fn ping(egress: &mut Egress, seconds: Range<u64>, answers: impl Fn(SocketAddr, &[u8]) -> bool) {
+    for now in (seconds.start * 1000..seconds.end * 1000).map(|ms| at(ms * 1000)) {
+        ping_at(egress, now, &answers);
+    }
+}
+
+fn ping_at(egress: &mut Egress, now: Time, answers: impl Fn(SocketAddr, &[u8]) -> bool) {
+    let (mut membership, mut out) = (membership(), Outbox::default());
+    egress.flush(now, Duration::ZERO, ME, &mut membership, &mut out, &mut 0);
+    for (_, datagram) in out.egress.iter().filter(|(exit, datagram)| answers(exit.path.via, datagram)) {
+        let mut reply = edge::packets(datagram).next().unwrap().unwrap().1.to_vec();
+        reply[size_of::<ipv4::Header>()] = icmp::ECHO_REPLY;
+        egress.handle_answer(now, BarrierPing::answered_by([1, 2], &reply).unwrap(), &mut membership);
+    }
+}
+
+/// Sends a packet of this payload in each of 64 slots. Returns each datagram's next hop and size.
+fn datagrams(egress: &mut Egress, payload: &[u8]) -> Vec<(SocketAddr, usize)> {
+    (0..64).for_each(|slot| send(egress, SlotId(slot), payload));
+    let mut out = Outbox::default();
+    egress.flush(Time::ZERO, Duration::ZERO, ME, &mut membership(), &mut out, &mut 0);
+    out.egress.iter().map(|(exit, datagram)| (exit.path.via, datagram.len())).collect()
+}
+
+#[test]
+fn a_worker_that_is_cut_off_sends_nothing_to_a_next_hop_that_was_dead_before() {
+    let mut egress = egress(&checked_route(), 1400);
+    ping(&mut egress, 0..2, |_, _| true);
+    ping(&mut egress, 2..5, |via, _| via != hop(1));
+    let before = datagrams(&mut egress, &[]);
+    assert!(before.len() == 64 && before.iter().all(|&(via, _)| via != hop(1)));
+    ping(&mut egress, 5..8, |_, _| false);
+    assert_eq!((egress.next_hops.silent().count(), datagrams(&mut egress, &[])), (3, before));
+}
+
+/// The host of the earlier route is behind the same next hop, and answers no ping.
+#[test]
+fn a_next_hop_is_pinged_by_the_route_that_checks_it() {
+    let earlier =
+        ROUTE.replace("0.0.0.0/0", "198.51.100.1/32").replace(":01'", ":09'").replace("true", "false");
+    let mut egress = egress(&format!("{earlier}\n{}", checked_route()), 1400);
+    ping(&mut egress, 0..3, |via, datagram| via == hop(1) && datagram[8..14] == [2, 0, 0, 0, 0, 1]);
+    assert!(datagrams(&mut egress, &[]).iter().all(|&(via, _)| via == hop(1)));
+}
+
+#[test]
+fn bundles_fit_the_mtu_that_probes_have_found() {
+    let mut egress = egress(ROUTE, 8900);
+    egress.note_mtu(hop(1), 9000);
+    ping(&mut egress, 0..29, |_, datagram| datagram.len() <= 1472);
+    assert_eq!(egress.least_mtu(), 1450);
+}
+
+#[test]
+fn bundles_fit_their_routes_mtu() {
+    let mut egress = egress(&format!("{ROUTE}\nmtu = 1450"), 8900);
+    let largest = datagrams(&mut egress, &[0; 100]).iter().map(|&(_, bytes)| bytes).max().unwrap();
+    assert!((1300..=1472).contains(&largest), "{largest}");
 }
