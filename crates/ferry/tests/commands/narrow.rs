@@ -169,3 +169,19 @@ fn a_black_hole_stops_no_packet_move_or_table_and_is_reported() {
     scene.shell.ok("scale 2");
     assert_eq!(stalled(), before);
 }
+
+#[test]
+fn slots_move_to_an_instance_whose_way_back_is_narrow() {
+    let Some(scene) = Scene::new(8900) else { return };
+    let port = scene.shell.json::<Status>("status").instances[1].address.port();
+    sh(&format!(
+        "nft 'table ip narrow {{ chain in {{
+            type filter hook prerouting priority 0
+            meta l4proto {{ tcp, udp }} ip length > 700 th sport {port} drop
+        }}; }}'"
+    ));
+    scene.passes(100, 100);
+    let scale: Operation = scene.shell.json("scale 2");
+    assert!(scale.outcome == Some(Outcome::Complete) && scale.flows_moved > 0, "{scale:?}");
+    scene.passes(100, 100);
+}

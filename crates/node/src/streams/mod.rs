@@ -232,7 +232,9 @@ impl Streams {
     fn dial(&mut self, to: NodeId, address: Option<SocketAddr>, not_before: Instant) {
         self.abandon_dial(to);
         let link = self.links.entry(to).or_default();
-        if self.handshakes.dial(Dial { to, address, mtu: link.mtu.unwrap_or(BASE_MTU), not_before }) {
+        // The way back may be narrower than ours, and then the peer's half of the last handshake was lost.
+        let mtu = link.mtu.filter(|_| link.attempts == 0).unwrap_or(BASE_MTU);
+        if self.handshakes.dial(Dial { to, address, mtu, not_before }) {
             link.dialing = Some(Dialing { address, frames: Vec::new(), bytes: 0 });
             link.attempts += 1;
         }
