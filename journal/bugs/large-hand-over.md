@@ -22,7 +22,7 @@ to spare, and could not move a slot of a million flows at all. It is deleted. Th
 A tier holds no more than `slots` times 32,768 flows, and `slots` is fixed. The default of 512 gives 16 million, and a tier without a pool now gets 1,024 and not 64. One with VIPs and fewer than six
 public addresses gets fewer than the 245 that `max_flows_per_instance` needs, and is warned.
 
-There is [little slack](slow-copy.md). On a host that takes over 450 ns a record, a full slot whose flows all send within 100 ms does not move until it is quieter, and no longer gets more time on SIGTERM.
+There is [little slack](slow-copy.md). On a host that takes over 450 ns a record, a full slot whose flows all send within 100 ms does not move until it is quieter, unless its instance has had SIGTERM.
 
 ## Tests
 In `crates/sim/tests/races/delays.rs`:

@@ -47,6 +47,10 @@ impl Export {
         self.confirmed == self.sent
     }
 
+    pub fn parts_sent(&self) -> u32 {
+        self.sent
+    }
+
     pub fn has_stalled(&self, now: Time) -> bool {
         !self.is_confirmed() && now - self.progress_at >= TIMEOUT
     }
@@ -80,7 +84,7 @@ impl Export {
             patches.push(patch);
         }
         let number = self.count(party.now, &patches);
-        (Transfer::Part { number, patches, is_urgent: party.is_shedding }, budget == 0)
+        (Transfer::Part { number, patches, is_urgent: party.is_urgent }, budget == 0)
     }
 
     /// All that has changed since the parts, and how many flows the slots have.

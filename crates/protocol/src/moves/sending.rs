@@ -22,6 +22,8 @@ const FINAL_COPY_RECORDS: usize = 96;
 const MAX_CATCH_UPS: u8 = 3;
 /// Or after this long, in mid-pass if need be. Soon after, the leader would ask about the move, and so abort it.
 const LONGEST_CATCH_UP: Duration = Duration::from_millis(100);
+/// A [rescue](super::rescue) makes up to so many more passes before it asks for the grant. Other moves wait meanwhile.
+const MAX_RESCUE_PASSES: u8 = 16;
 
 pub struct Sending {
     pub of: Move,
@@ -29,6 +31,9 @@ pub struct Sending {
     pub copy: Export,
     pub barrier: Barrier,
     pub held_since: Option<Time>,
+    /// How many changes there were when it was time for the hold.
+    pub left_for_hold: usize,
+    rescue_passes: u8,
     /// How many passes over the slots have begun since the grant.
     catch_ups: u8,
     /// Never, until the first of those begins.
@@ -81,6 +86,8 @@ impl Sending {
             copy: Export::new(of.slots.len()),
             barrier: Barrier::new(party, &of),
             held_since: None,
+            left_for_hold: 0,
+            rescue_passes: 0,
             catch_ups: 0,
             catch_up_until: Time::NEVER,
             offered: (party.now, packets(party, &of)),
@@ -148,6 +155,7 @@ impl Sending {
         party: &mut Party,
         retries: &mut Retries,
         part_takes: Duration,
+        is_rescue: bool,
     ) -> Result<Time, End> {
         self.barrier.poll(party);
         let deadline = self.deadline(party);
@@ -180,6 +188,9 @@ impl Sending {
             Stage::Held => self.final_copy(party),
             _ if !self.copy.is_confirmed() && !is_out_of_time => {}
             Stage::PreCopying { next } if next < self.of.slots.len() => {}
+            Stage::PreCopying { .. } if is_rescue && self.needs_rescue_pass(party, part_takes) => {
+                (self.stage, self.rescue_passes) = (Stage::PreCopying { next: 0 }, self.rescue_passes + 1);
+            }
             // A long queue is waited out here, since the leader gives a move only a short time once it has granted it.
             Stage::PreCopying { .. } if self.catch_ups == 0 && party.now < party.drains_until => {
                 return Ok(party.drains_until);
@@ -213,6 +224,21 @@ impl Sending {
         Ok(self.deadline(party))
     }
 
+    /// How much longer a pass before the grant will take at the pace so far. None unless one is under way.
+    pub fn pass_needs(&self, party: &Party) -> Option<Duration> {
+        let is_in_pass = matches!(self.stage, Stage::PreCopying { next } if next < self.of.slots.len());
+        let each_part = (party.now - self.offered.0) / self.copy.parts_sent().max(1);
+        (is_in_pass && self.catch_ups == 0).then(|| self.export_takes(party, each_part))
+    }
+
+    /// The destination may need twice as long to take the changes in, and both must fit the hold.
+    fn needs_rescue_pass(&self, party: &Party, part_takes: Duration) -> bool {
+        let hold_deadline = party.membership.table().config.timing.hold_deadline;
+        self.catch_ups == 0
+            && self.rescue_passes < MAX_RESCUE_PASSES
+            && self.export_takes(party, part_takes) > hold_deadline / 4
+    }
+
     fn changed_records(&self, party: &Party) -> usize {
         self.of
             .slots
@@ -239,6 +265,7 @@ impl Sending {
 
     fn catch_up_or_final_copy(&mut self, party: &mut Party, part_takes: Duration) -> Result<(), End> {
         let hold_deadline = party.membership.table().config.timing.hold_deadline;
+        self.left_for_hold = self.changed_records(party);
         if self.catch_ups < MAX_CATCH_UPS && self.changed_records(party) > FINAL_COPY_RECORDS {
             self.catch_ups += 1;
             self.catch_up_until = self.catch_up_until.min(party.now + LONGEST_CATCH_UP);

@@ -41,6 +41,7 @@ impl Worker {
     pub(super) fn poll_leaving(&mut self, now: Time) {
         let (Some(leaving), Some(state)) = (&mut self.leaving, &mut self.state) else { return };
         state.source.is_leaving = true;
+        state.pre_copy.is_rescue = state.source.is_rescuing();
         // With no leader, only a worker to which no switch can be sending may go. It is fenced later.
         let unused = !state.slots.ever_owned && state.destination.open_moves() == 0;
         let is_sending = state.slots.count() > 0 || state.source.has_stragglers();

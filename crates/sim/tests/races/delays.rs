@@ -122,17 +122,29 @@ fn empty_a_worker(
     span: Duration,
     empty: fn(&mut Script) -> &mut Script,
 ) -> Script {
-    let mut script = Script::silent(setup, 0);
+    empty_a_partly_busy_worker(setup, flows, flows, gap, span, empty)
+}
+
+/// The flows are dealt to all the slots, and only some are `busy`.
+fn empty_a_partly_busy_worker(
+    setup: Setup,
+    flows: usize,
+    busy: usize,
+    gap: Duration,
+    span: Duration,
+    empty: fn(&mut Script) -> &mut Script,
+) -> Script {
+    let (slots, mut script) = (setup.config.slots, Script::silent(setup, 0));
     script.wait(s(1)).world.checker.allow_any_delay();
-    for _ in 0..flows {
-        script.world.traffic.knock(SlotId(0), true, true);
+    for flow in 0..flows as u32 {
+        script.world.traffic.knock(SlotId(flow % slots), true, true);
         script.wait(us(500));
     }
     for turn in 0..5000 + span.div_duration_f64(gap) as usize {
         if turn == 5000 {
             empty(&mut script);
         }
-        script.world.traffic.talk(turn % flows, turn / flows % 2);
+        script.world.traffic.talk(turn % busy, turn / busy % 2);
         script.wait(gap);
     }
     script
@@ -163,15 +175,43 @@ fn the_largest_slot_moves_within_the_bound_though_it_changes_faster_than_it_is_c
     }
 }
 
-/// The same on a host that takes twice as long for a record. Once the instance is killed, these flows are lost.
-// Known issue: journal/bugs/slow-copy.md
+/// The same on a host that takes twice as long for a record. Its flows count for more than the bound.
 #[test]
-#[should_panic(expected = "the slot stays with the instance that is to exit")]
 fn so_it_does_on_a_host_that_copies_half_as_fast() {
     let ns = Duration::from_nanos;
     let setup = Setup { packet_cost: ns(4300), record_cost: ns(860), ..Setup::plain(1) };
     let serving = empty_a_worker(setup, 30_720, ns(4730), s(10), terminate).serving();
     assert_eq!(serving, [1], "the slot stays with the instance that is to exit");
+}
+
+#[test]
+fn a_worker_that_is_to_exit_hands_over_a_slot_though_packets_leave_too_little_time_to_copy_it() {
+    let mut script = empty_a_busy_worker(12_000, us(110), s(9), terminate);
+    assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 12_000));
+    assert!(script.world.checker.longest_delay < ms(250), "{:?}", script.world.checker.longest_delay);
+    script.end();
+}
+
+fn eight_slots() -> Setup {
+    Setup { packet_cost: us(100), ..Setup::plain(8) }
+}
+
+/// In the second case, one pass over all the flows would take longer than the leader waits.
+#[test]
+fn a_worker_that_is_to_exit_hands_over_a_slot_however_long_a_pass_takes() {
+    for flows in [100_000, 150_000] {
+        let mut script = empty_a_worker(eight_slots(), flows, us(110), s(20), terminate);
+        assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], flows as u64));
+        script.end();
+    }
+}
+
+#[test]
+fn but_a_long_pass_that_will_end_in_time_delays_no_packet() {
+    let mut script = empty_a_partly_busy_worker(eight_slots(), 90_000, 100, us(110), s(22), terminate);
+    assert_eq!((script.serving(), script.counter(B, "flows")), (vec![1], 90_000));
+    assert!(script.world.checker.longest_delay < ms(50), "{:?}", script.world.checker.longest_delay);
+    script.end();
 }
 
 /// The checker knows of no such limit, and objects to each refusal.
