@@ -72,3 +72,4 @@ That wait counts against the next hop and not against the link, or a dead host w
 Two cases are not covered: the socket that paths share when descriptors run out, and an entry that is deleted under a busy path, as by `ip neighbour flush`.
 
 The kernel also forgets an entry when the carrier goes. [link-flap](link-flap.md) replaced the guess from silence by the kernel's own notices, for connected sockets too, and so covers a deleted entry.
+The shared socket is [shared-socket-arp](shared-socket-arp.md).

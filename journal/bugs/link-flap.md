@@ -24,3 +24,4 @@ Packets for a dead host on the instance's own segment now wait in the worker for
 
 ## Tests
 - `packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_address` in `crates/ferry/tests/commands/egress.rs`.
+- `only_one_packet_waits_in_the_kernel_for_arp` in `crates/node/src/driver/egress/tests.rs`.

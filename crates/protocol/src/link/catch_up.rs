@@ -94,3 +94,29 @@ impl CatchUp {
         due + gap.min(WIDEST_GAP * packets)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Four links' backlogs of the same 24 s follow each other, as a switch appends them when their slots move to one worker.
+    // Known issue: journal/bugs/merged-backlogs.md
+    #[test]
+    #[should_panic(expected = "the backlog took")]
+    fn merged_backlogs_leave_in_a_twelfth_of_their_length() {
+        let (mut catch_up, cut) = (CatchUp::default(), Duration::from_secs(24));
+        let healed_at = Time::ZERO + cut;
+        catch_up.begin(healed_at, cut);
+        for bundle in 0..96_000 {
+            let arrived_at = Time::ZERO + Duration::from_millis(bundle % 24_000);
+            catch_up.spend_bundle(
+                catch_up.next_at.max(healed_at),
+                1,
+                1.0 / (96_000 - bundle) as f64,
+                arrived_at,
+            );
+        }
+        let took = catch_up.next_at - healed_at;
+        assert!(took < cut / 10, "the backlog took {took:?}");
+    }
+}

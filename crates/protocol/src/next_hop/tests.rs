@@ -6,11 +6,13 @@ use std::time::Duration;
 
 use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::log::Move;
+use ferry_wire::message::Order;
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::{icmp, ipv4};
-use ferry_wire::table::Applicant;
+use ferry_wire::table::{Applicant, RoutingTable};
 use ferry_wire::{
-    ConfigFile, Epoch, Incarnation, InstanceId, NodeId, Owner, Side, SlotId, Time, WorkerId, edge,
+    Config, ConfigFile, CoordinatorId, Epoch, Incarnation, InstanceId, NodeId, Owner, Side, SlotId, Time,
+    WorkerId, edge,
 };
 
 use super::egress::Egress;
@@ -27,14 +29,21 @@ fn at(us: u64) -> Time {
     Time::ZERO + Duration::from_micros(us)
 }
 
+fn config(routes: &str) -> Config {
+    toml::from_str::<ConfigFile>(routes).unwrap().resolve([1, 2]).unwrap()
+}
+
 fn egress(routes: &str, payload_bytes: usize) -> Egress {
-    Egress::new(&toml::from_str::<ConfigFile>(routes).unwrap().resolve([1, 2]).unwrap(), payload_bytes)
+    Egress::new(&config(routes), payload_bytes)
 }
 
 fn membership() -> Membership {
     let address = ([127, 0, 0, 1], 1).into();
     let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
-    Membership::new(NodeId::Worker(ME.worker), applicant, 1)
+    let mut membership = Membership::new(NodeId::Worker(ME.worker), applicant, 1);
+    let table = RoutingTable::new(0, config("slots = 4"));
+    membership.handle_order(Time::ZERO, CoordinatorId(0), table.identity, Order::RoutingTable(table.into()));
+    membership
 }
 
 /// It has the packets, and is in a pass that must end by 1,000 µs.
@@ -147,4 +156,17 @@ fn bundles_fit_their_routes_mtu() {
     let mut egress = egress(&format!("{ROUTE}\nmtu = 1450"), 8900);
     let largest = datagrams(&mut egress, &[0; 100]).iter().map(|&(_, bytes)| bytes).max().unwrap();
     assert!((1300..=1472).contains(&largest), "{largest}");
+}
+
+// Known issue: journal/bugs/hop-flap.md
+#[test]
+#[should_panic(expected = "flows have left a healthy next hop")]
+fn a_worker_that_is_cut_off_keeps_its_flows_with_their_next_hops() {
+    let mut egress = egress(&checked_route(), 1400);
+    ping(&mut egress, 0..2, |_, _| true);
+    let before = datagrams(&mut egress, &[]);
+    for ms in 2000..7000 {
+        ping_at(&mut egress, at(ms * 1000), |_, _| ms >= 5000);
+        assert_eq!(datagrams(&mut egress, &[]), before, "flows have left a healthy next hop");
+    }
 }

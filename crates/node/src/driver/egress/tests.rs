@@ -375,3 +375,24 @@ fn and_its_full_link_keeps_a_short_queue() {
     bench.run(ms(2000), 150);
     assert!(bench.last_delay < ms(40), "packets wait for {:?}", bench.last_delay);
 }
+
+/// How many of 100 packets the kernel is given while it looks for their next hop's link address.
+fn given_during_arp(descriptors: usize) -> usize {
+    let mut bench = Bench::new(&[0]);
+    bench.host.descriptors.set(descriptors);
+    bench.keep_losing_neighbours();
+    bench.run(TURN, 1).link_packets = 0;
+    bench.run(ms(100), 1).host.device.borrow().len()
+}
+
+#[test]
+fn only_one_packet_waits_in_the_kernel_for_arp() {
+    assert_eq!(given_during_arp(1), 1);
+}
+
+// Known issue: journal/bugs/shared-socket-arp.md
+#[test]
+#[should_panic(expected = "the kernel may drop them")]
+fn so_it_is_for_a_path_with_no_socket_of_its_own() {
+    assert_eq!(given_during_arp(0), 1, "the kernel may drop them");
+}
