@@ -9,7 +9,7 @@ use ferry_wire::log::Move;
 use ferry_wire::message::Order;
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::{icmp, ipv4};
-use ferry_wire::table::{Applicant, RoutingTable};
+use ferry_wire::table::{Applicant, Member, RoutingTable};
 use ferry_wire::{
     Config, ConfigFile, CoordinatorId, Epoch, Incarnation, InstanceId, NodeId, Owner, Side, SlotId, Time,
     WorkerId, edge,
@@ -41,7 +41,8 @@ fn membership() -> Membership {
     let address = ([127, 0, 0, 1], 1).into();
     let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats: ferry_flows::FORMATS };
     let mut membership = Membership::new(NodeId::Worker(ME.worker), applicant, 1);
-    let table = RoutingTable::new(0, config("slots = 4"));
+    let mut table = RoutingTable::new(0, config("slots = 4"));
+    table.members.insert(NodeId::Worker(ME.worker), Member { incarnation: ME.incarnation, applicant });
     membership.handle_order(Time::ZERO, CoordinatorId(0), table.identity, Order::RoutingTable(table.into()));
     membership
 }
