@@ -421,3 +421,15 @@ fn a_move_lets_many_barrier_pings_be_answered_before_its_hold() {
     );
     assert!(matches!(many.0, Progress::PreCopied { .. }) && many.1 > ms(400), "{many:?}");
 }
+
+/// A's host has forgotten the narrow link, and B's has never heard of it.
+#[test]
+fn a_new_destination_starts_from_the_mtu_that_its_source_has_found() {
+    let mut workers = with_a_mute_next_hop();
+    for (who, bytes) in [(A, 1500), (A, 9000), (B, 9000)] {
+        workers.machine(who).handle_next_hop_mtu(path().via, bytes);
+    }
+    let offer = workers.offer();
+    workers.tell(A, B, &offer.transfers);
+    assert_eq!(workers.count(B, "least_route_mtu_bytes"), 1450);
+}
