@@ -114,7 +114,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             if rotating.force {
                 authority.force(&authority.guarded());
             }
-            rotating.run(authority, &client)?;
+            rotating.run(authority, &client, &[])?;
         }
         Some(Action::Revoke { nodes, rotating }) => {
             let (mut authority, client) = rotating.open()?;
@@ -126,9 +126,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             if rotating.force {
                 authority.force(&nodes);
             }
-            authority.revoke(&nodes)?;
-            println!("They are shut out only once the rotation is complete.");
-            rotating.run(authority, &client)?;
+            rotating.run(authority, &client, &nodes)?;
         }
     }
     Ok(ExitCode::SUCCESS)
@@ -167,13 +165,22 @@ impl Rotating {
         Ok((Authority::open(&dir).map_err(BadInput)?, client))
     }
 
-    fn run(&self, mut authority: Authority, client: &Client) -> Result<()> {
-        if authority.is_rotating() {
+    fn run(&self, mut authority: Authority, client: &Client, revoked: &[NodeName]) -> Result<()> {
+        let was_rotating = authority.is_rotating();
+        authority.revoke(revoked);
+        if was_rotating {
             // The last command may have been interrupted.
             authority.save()?;
             self.install(&authority)?;
         }
-        let mut step = self.step(&mut authority, client)?;
+        let mut step =
+            self.step(&mut authority, client).map_err(|error| match was_rotating && !revoked.is_empty() {
+                true => anyhow!("the revocation is saved, but {error:#}"),
+                false => error,
+            })?;
+        if !revoked.is_empty() && step != Step::Done {
+            println!("They are shut out only once the rotation is complete.");
+        }
         loop {
             println!("{step}");
             match step {

@@ -95,6 +95,18 @@ impl State {
         Ok(Self { tier, hosts, nodes, revoked, forced, retiring, uses, generations })
     }
 
+    /// The state is written first, so the other files are ahead of it only if it comes from a backup.
+    fn is_behind(&self, dir: &Path) -> Result<bool> {
+        let progress = |roots: Vec<Contents>, uses| {
+            let roots = roots.iter().map(|root| (root.generation, root.replacements));
+            (roots.clone().min(), uses, roots.max())
+        };
+        let roots = parse_certificates(&read(&Keys::authority_path(dir))?)?;
+        let uses = Contents::of_pem(&read(&Role::Coordinator.certificate_path(dir))?)?.generation;
+        let own = self.generations.iter().map(|it| Contents::of_pem(&it.root)).collect::<Result<_>>()?;
+        Ok(progress(own, self.uses) < progress(roots.iter().map(Contents::of).collect::<Result<_>>()?, uses))
+    }
+
     /// For a directory with no `authority.json`. The other files have all that a rotation needs of it: only the roots'
     /// keys are gone, and the names of the nodes that were being revoked, whose folders have been removed.
     fn from_files(dir: &Path) -> Result<Self> {
@@ -149,6 +161,12 @@ impl Authority {
             let advice = || format!("{} is not the whole directory that `ferry keys` made", dir.display());
             State::from_files(dir).with_context(advice)?
         };
+        ensure!(
+            !state.is_behind(dir).unwrap_or(false),
+            "{} is older than the other files, and would undo a rotation; put back a newer copy, or remove it and \
+             run `ferry keys rotate`",
+            path.display()
+        );
         // Between rotations an operator may put tokens of their own choice in the files.
         if let ([only], Ok(tokens)) = (&mut state.generations[..], load_tokens(dir)) {
             only.tokens = tokens;
@@ -213,11 +231,13 @@ impl Authority {
     }
 
     /// Gives these nodes no more keys, and has the rotation go on until nothing that they may hold is trusted.
-    pub fn revoke(&mut self, nodes: &[NodeName]) -> Result<()> {
+    /// The next step saves that, so nothing has changed if the step is refused.
+    pub fn revoke(&mut self, nodes: &[NodeName]) {
+        if nodes.iter().any(|node| !self.state.revoked.contains(node)) {
+            self.state.retiring = self.state.generations.last().map(|newest| newest.number);
+        }
         self.state.nodes.retain(|node| !nodes.contains(node));
         self.state.revoked.extend(nodes);
-        self.state.retiring = self.state.generations.last().map(|newest| newest.number);
-        self.save()
     }
 
     /// Takes the next step of a rotation, or the first of a new one. Every node must have the present files.
@@ -309,7 +329,8 @@ impl Authority {
     fn write_certificate(&self, dir: &Path, role: Role, node: Option<NodeName>) -> Result<()> {
         let (secrets, names) = (self.in_use()?, names(role, node, &self.state.hosts));
         let present = read(&role.certificate_path(dir)).and_then(|pem| Contents::of_pem(&pem));
-        let present = present.ok().filter(|it| it.generation == secrets.number);
+        let present =
+            present.ok().filter(|it| it.generation == secrets.number && role.key_path(dir).exists());
         let Some(root_key) = &secrets.root_key else {
             // Until the next generation, a node that has no certificate gets its role's.
             let mut copies = [Role::key_path, Role::certificate_path]

@@ -88,7 +88,7 @@ impl Rotation {
                 let lines = behind.iter().map(|(why, nodes)| format!("\n  {}: {why}", nodes.join(", ")));
                 return Err(BadInput(anyhow!(
                     "the next step would cut off nodes that lack the files in {} ({stage}):{}\n\
-                     Copy the files to them, or --skip those that are not running. Then run `ferry keys rotate` again.",
+                     Copy the files to them, or --skip those that are not running. Then repeat the command.",
                     authority.dir().display(),
                     lines.collect::<String>()
                 ))

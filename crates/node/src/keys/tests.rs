@@ -167,7 +167,7 @@ fn files_that_windows_has_saved_are_the_same_keys() {
 fn a_node_that_is_revoked_during_a_rotation_may_have_its_keys_so_another_follows() {
     let (_dir, mut authority) = authority(&["instance-3"]);
     authority.advance(YEAR, false).unwrap();
-    authority.revoke(&[name("instance-3")]).unwrap();
+    authority.revoke(&[name("instance-3")]);
     while authority.advance(YEAR, false).unwrap() != Step::Done {}
     assert_eq!(authority.stage().unwrap().to_string(), "uses generation 3, trusts 3");
     assert!(!authority.folder_of(name("instance-3")).exists());
@@ -249,11 +249,32 @@ fn a_node_whose_root_has_expired_closes_no_connection() {
 fn a_revocation_is_a_problem_until_the_old_keys_are_refused() {
     let (_dir, mut authority) = authority(&["switch-0", "instance-1"]);
     let node = Node::start(&authority, "switch-0");
-    authority.revoke(&[name("instance-1")]).unwrap();
+    authority.revoke(&[name("instance-1")]);
     let is_shown = [(); 3].map(|()| {
         authority.advance(YEAR, false).unwrap();
         let report = node.give_all(&authority.folder_of(node.holder.name));
         problems(&[(node.holder.name, report.into())], 0).iter().any(|it| it.message.contains("revoked"))
     });
     assert_eq!(is_shown, [true, true, false]);
+}
+
+#[test]
+fn an_authority_from_a_backup_does_not_overwrite_newer_files() {
+    let (dir, mut authority) = authority(&[]);
+    for _ in 0..3 {
+        let copy = tempfile::tempdir().unwrap();
+        let take = |file: &str| _ = fs::copy(dir.path().join(file), copy.path().join(file)).unwrap();
+        take("authority.json");
+        authority.advance(YEAR, false).unwrap();
+        files(dir.path()).iter().filter(|&file| file != "authority.json").for_each(|file| take(file));
+        assert!(Authority::open(copy.path()).is_err_and(|error| error.to_string().contains("is older")));
+    }
+}
+
+#[test]
+fn a_node_whose_key_is_lost_is_issued_another() {
+    let (_dir, mut authority) = authority(&["switch-0"]);
+    fs::remove_file(authority.folder_of(name("switch-0")).join("switch.key")).unwrap();
+    authority.issue(&[name("switch-0")], &[]).unwrap();
+    assert!(!Node::start(&authority, "switch-0").give(authority.dir(), &[]).shared);
 }

@@ -240,13 +240,17 @@ fn a_coordinator_and_a_switch_are_revoked_while_an_instance_is_down() {
     });
 
     let revoke = fleet.to("keys revoke coordinator-0 switch-2 --wait 0s");
+    fleet.sh("cp keys/authority.json before.json");
     fleet.shell.fails(&revoke, 2, &format!("{skipped}: does not answer"));
+    fleet.sh("cmp keys/authority.json before.json");
+    assert!(
+        fleet.ok(&format!("keys revoke coordinator-0 switch-2 --skip {skipped}")).contains("Step 1 of 3")
+    );
     fleet.shell.fails(
         &fleet.to(&format!("keys rotate --skip {skipped} --keep-tokens")),
         2,
         "knows the tokens",
     );
-    assert!(fleet.ok(&format!("keys rotate --skip {skipped}")).contains("Step 1 of 3"));
     // One that answers may have flows, whatever the operator believes.
     let hasty = fleet.to(&format!("keys rotate --skip {skipped},switch-0 --wait 0s"));
     fleet.shell.fails(&hasty, 2, "switch-0");
