@@ -111,11 +111,17 @@ pub struct Ends {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub tenant: Option<Name>,
+    /// Whether its client is a host on `edge.backends_vni`, which may have the same address as a tenant's host.
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub from_backend: bool,
 }
 
 impl fmt::Display for Ends {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} from {} to {}", self.protocol, self.client, self.server)?;
+        if self.from_backend {
+            write!(f, ", of a host on the backends' network")?;
+        }
         self.tenant.map_or(Ok(()), |name| write!(f, ", of the tenant {name}"))
     }
 }

@@ -93,6 +93,9 @@ fn explain(doubt: Doubt) -> &'static str {
         Doubt::Forwarded => {
             "The port was a VIP or a forward, whose connections are not logged. One may outlast the forward that it was opened through."
         }
+        Doubt::SeveralTiers => {
+            "The folder has the logs of several tiers; give it only those of the tier that has this address."
+        }
         Doubt::SeveralFlows => {
             "Several flows had the port in that time. Compare their remote ends with the report."
         }

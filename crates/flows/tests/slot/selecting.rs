@@ -61,3 +61,12 @@ fn both_ends_of_a_killed_ping_get_an_error_about_their_own_packets() {
         ]
     );
 }
+
+#[test]
+fn a_backends_flow_is_told_from_that_of_a_tenants_host_with_the_same_address() {
+    let mut tier = Tier::new(&config(1));
+    tier.cx.port_notes = Some(Vec::new());
+    [Tenants, Backends].into_iter().for_each(|side| _ = tier.forwards(side, &udp(TENANT, SERVER), Outside));
+    let notes = tier.cx.port_notes.unwrap();
+    assert_eq!(Vec::from_iter(notes.iter().map(|it| it.flow.to_string().contains("backends"))), [false, true]);
+}

@@ -24,13 +24,19 @@ pub struct LogFile {
 }
 
 impl LogFile {
-    /// Those in this folder and the folders below it, in the order of their paths.
+    /// Those in this folder and the folders below it, in the order of their paths. A folder below that cannot be
+    /// read is left out: what is missing becomes a gap, and must not keep the rest from being pruned.
     pub fn under(dir: &Path) -> Result<Vec<Self>> {
         let mut files = Vec::new();
         for entry in fs::read_dir(dir).with_context(|| format!("cannot read the folder {}", dir.display()))? {
             let entry = entry?;
             if entry.file_type()?.is_dir() {
-                files.extend(Self::under(&entry.path())?);
+                match Self::under(&entry.path()) {
+                    Ok(below) => files.extend(below),
+                    // Only root may read that of a mounted volume.
+                    Err(_) if entry.file_name() == "lost+found" => {}
+                    Err(error) => eprintln!("warning: {error:#}"),
+                }
             } else {
                 files.extend(Self::named(entry.path()));
             }

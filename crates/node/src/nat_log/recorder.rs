@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, SyncSender};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use ferry_flows::PortNote;
 use ferry_wire::event::Event;
 use ferry_wire::survey::Ends;
@@ -31,8 +31,8 @@ const LIST_SLOTS_EVERY: Duration = Duration::from_secs(60);
 const LIST_FLOWS_EVERY: Duration = Duration::from_hours(1);
 /// A step lists up to 512 flows, so a listing takes a small share of the queue and of the worker's time.
 const LISTING_STEP_EVERY: Duration = Duration::from_millis(100);
-/// How long a worker that exits waits for its disk.
-const FAREWELL: Duration = Duration::from_secs(2);
+/// How long a worker that exits waits for its disk. It has no flows by then, and the units allow five minutes.
+const FAREWELL: Duration = Duration::from_mins(2);
 
 pub struct Recorder {
     queue: SyncSender<(Time, Entry)>,
@@ -50,8 +50,10 @@ pub struct Recorder {
     list_at: Time,
     /// None before the first turn.
     listing: Option<Listing>,
-    /// Comes after `queue`, as the scribe ends only once that is dropped.
-    _farewell: Option<Farewell>,
+    /// How many entries it has queued.
+    queued: u64,
+    /// The scribe drops the other end when it is done.
+    farewell: Option<Receiver<()>>,
 }
 
 /// The listing of open flows that is under way, or else the next one.
@@ -76,10 +78,9 @@ pub struct Troubles {
     pub(super) worker: WorkerId,
     pub(super) lost: AtomicU64,
     pub(super) errors: AtomicU64,
+    /// How many entries are on the disk.
+    pub(super) saved: AtomicU64,
 }
-
-/// Waits, when dropped, for the scribe to drop the other end.
-struct Farewell(Receiver<()>);
 
 impl Recorder {
     pub fn start(dir: &Path, worker: WorkerId) -> Result<Self> {
@@ -93,7 +94,7 @@ impl Recorder {
             scribe.run(&entries);
             drop(done);
         })?;
-        Ok(Self { _farewell: Some(Farewell(farewell)), ..Self::new(queue, troubles) })
+        Ok(Self { farewell: Some(farewell), ..Self::new(queue, troubles) })
     }
 
     pub(super) fn new(queue: SyncSender<(Time, Entry)>, troubles: Arc<Troubles>) -> Self {
@@ -110,7 +111,8 @@ impl Recorder {
             alive_at: Time::ZERO,
             list_at: Time::ZERO,
             listing: None,
-            _farewell: None,
+            queued: 0,
+            farewell: None,
         }
     }
 
@@ -137,14 +139,31 @@ impl Recorder {
         if self.lost == 0 && now < self.list_at {
             return self.send(now, Entry::Alive);
         }
-        let has =
-            Entry::Has { slots: self.slots.iter().copied().collect(), of: slots_in_tier, lost: self.lost };
-        if self.queue.try_send((now, has)).is_ok() {
+        let has = Entry::Has {
+            identity: Some(self.identity),
+            slots: self.slots.iter().copied().collect(),
+            of: slots_in_tier,
+            lost: self.lost,
+        };
+        if self.try_queue(now, has) {
             if self.lost > 0 {
                 self.forwards.repeat(&self.slots);
             }
             (self.lost, self.list_at) = (0, now + LIST_SLOTS_EVERY);
         }
+    }
+
+    /// Waits for the disk, once the worker has left. Fails if entries are missing and the log does not say so.
+    pub fn finish(self) -> Result<()> {
+        drop(self.queue);
+        self.farewell.inspect(|done| _ = done.recv_timeout(FAREWELL));
+        let lost = self.lost + self.queued - self.troubles.saved.load(Relaxed);
+        ensure!(
+            lost == 0,
+            "the NAT log of worker {} has lost its last {lost} entries; check the disk of --nat-log",
+            self.troubles.worker
+        );
+        Ok(())
     }
 
     /// Goes on with the hourly listing of open flows, if a `step` is due. The turn must have been recorded.
@@ -193,7 +212,10 @@ impl Recorder {
     fn end_life(&mut self, at: Time) {
         let slots = Vec::from_iter(mem::take(&mut self.slots));
         if !slots.is_empty() {
-            self.enqueue(at.min(self.leased_until), Entry::Has { slots: Vec::new(), of: 0, lost: 0 });
+            self.enqueue(
+                at.min(self.leased_until),
+                Entry::Has { identity: Some(self.identity), slots: Vec::new(), of: 0, lost: 0 },
+            );
             self.enqueue(at, Entry::Fenced { slots });
         }
         (self.held, self.unleased) = Default::default();
@@ -211,9 +233,13 @@ impl Recorder {
     }
 
     fn enqueue(&mut self, at: Time, entry: Entry) {
-        if self.lost > 0 || self.queue.try_send((at, entry)).is_err() {
+        if self.lost > 0 || !self.try_queue(at, entry) {
             self.count_loss();
         }
+    }
+
+    fn try_queue(&mut self, at: Time, entry: Entry) -> bool {
+        self.queue.try_send((at, entry)).inspect(|()| self.queued += 1).is_ok()
     }
 
     fn count_loss(&mut self) {
@@ -227,11 +253,5 @@ impl Troubles {
         for (name, count) in [("nat_log_lost_total", &self.lost), ("nat_log_errors_total", &self.errors)] {
             sheet.add("worker", name, &[("worker", &self.worker)], count.load(Relaxed));
         }
-    }
-}
-
-impl Drop for Farewell {
-    fn drop(&mut self) {
-        self.0.recv_timeout(FAREWELL).ok();
     }
 }

@@ -26,7 +26,7 @@ const SLOT: SlotId = SlotId(0);
 fn flow(client: u8) -> Ends {
     let [client, server, mapping] =
         [&format!("10.0.0.{client}:1"), "192.0.2.1:53", PORT].map(|end| end.parse().unwrap());
-    Ends { protocol: Protocol::Udp, client, server, mapping, tenant: None }
+    Ends { protocol: Protocol::Udp, client, server, mapping, tenant: None, from_backend: false }
 }
 
 fn opened(client: u8) -> Entry {
@@ -46,7 +46,7 @@ fn released(epoch: u32) -> Entry {
 }
 
 fn has(slots: &[SlotId], lost: u64) -> Entry {
-    Entry::Has { slots: slots.into(), of: 1, lost }
+    Entry::Has { identity: Some(Identity::default()), slots: slots.into(), of: 1, lost }
 }
 
 fn second(seconds: u64) -> SystemTime {
@@ -340,7 +340,7 @@ fn a_scribe_says_how_wrong_its_clock_may_be_and_when_it_no_longer_knows() {
 fn of_second_tier(at: u64, epoch: u32, slots: &[u32]) -> [(u64, Entry); 2] {
     let (identity, slots) = (Identity::at_founding(7), Vec::from_iter(slots.iter().copied().map(SlotId)));
     let took = Entry::Took { identity, epoch: Epoch(epoch), slots: slots.clone(), inherited: true };
-    [(at, Entry::Has { slots: Vec::new(), of: 8, lost: 0 }), (at, took)]
+    [(at, Entry::Has { identity: None, slots: Vec::new(), of: 8, lost: 0 }), (at, took)]
 }
 
 /// The port is now in slot 5, and its flow dies with its owner.

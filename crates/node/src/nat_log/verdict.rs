@@ -52,6 +52,8 @@ pub enum Doubt {
     SeveralFlows,
     /// The port was a VIP or a forward, whose connections are not logged.
     Forwarded,
+    /// The logs are of several tiers, and do not show which of them has the port.
+    SeveralTiers,
 }
 
 impl Verdict {
@@ -166,6 +168,10 @@ impl History {
         }
         if doubts.contains(&Doubt::UnknownClock) {
             candidates = self.holdings(shown.widened(UNKNOWN_CLOCK_MARGIN), window);
+        }
+        if self.mixed.iter().any(|it| it.from <= shown.until && shown.from <= it.until) {
+            gaps.push(Gap { from: shown.from, until: shown.until });
+            doubts.insert(Doubt::SeveralTiers);
         }
         if self.slots_in_tier == 0 {
             gaps.push(Gap { from: SystemTime::UNIX_EPOCH, until: shown.until });
@@ -316,10 +322,15 @@ impl SlotHistory {
     }
 }
 
-/// Whether a `later` line is about this flow. A flow may outlive the memory of its tenant's name.
+/// Whether a `later` line is about this flow. A flow may outlive the memory of its tenant's name, and a worker of
+/// format 7 does not say that a flow is from a backend.
 fn is_about(later: Ends, flow: Ends) -> bool {
     let is_forgotten = later.tenant.as_deref() == Some(FORGOTTEN_NAME) && flow.tenant.is_some();
-    flow == Ends { tenant: if is_forgotten { flow.tenant } else { later.tenant }, ..later }
+    flow == Ends {
+        tenant: if is_forgotten { flow.tenant } else { later.tenant },
+        from_backend: flow.from_backend,
+        ..later
+    }
 }
 
 fn merge(mut gaps: Vec<Gap>) -> Vec<Gap> {

@@ -88,3 +88,64 @@ fn what_a_failed_sync_did_not_save_is_written_again() {
     open.save(sync).unwrap();
     assert_eq!(fs::read_to_string(&paths(dir.path())[0]).unwrap(), file(&two_holders()));
 }
+
+/// A tier is founded, and its worker's file for the next hour names it only if that is of format 8.
+fn files_of_tier(tier: u64, founded: u64, is_old: bool, second_hour: &[(u64, Entry)]) -> [String; 2] {
+    let identity = Identity::at_founding(tier);
+    let has =
+        |at| (at, Entry::Has { identity: (!is_old).then_some(identity), slots: vec![SLOT], of: 1, lost: 0 });
+    let took = (founded, Entry::Took { identity, epoch: Epoch(1), slots: vec![SLOT], inherited: true });
+    let hours =
+        [vec![took, has(founded + 5)], [&[has(founded + 5)], second_hour, &[has(founded + 900)]].concat()];
+    hours.map(|entries| {
+        let (mut chain, mut text) = (Chain::default(), Vec::new());
+        lines(&entries)[1..].iter().for_each(|line| chain.write(line, &mut text));
+        String::from_utf8(text).unwrap()
+    })
+}
+
+#[test]
+fn another_tiers_files_neither_end_a_flow_nor_cover_a_gap() {
+    for is_old in [false, true] {
+        let (east, west) =
+            (files_of_tier(1, 1, is_old, &[(10, opened(1))]), files_of_tier(2, 50, is_old, &[]));
+        let all = [&east[0], &east[1], &west[0], &west[1]];
+        assert_eq!([500, 920].map(|at| ask(&all, at)), ["1 10.. Unknown", "1 10.. Unknown, gap 901..920"]);
+        let quiet = files_of_tier(1, 1, is_old, &[]);
+        assert!(ask(&[&quiet[0], &quiet[1], &west[0], &west[1]], 500).contains("gap"));
+    }
+}
+
+/// Not even root can read a folder whose path is too long.
+#[test]
+fn a_folder_that_cannot_be_read_does_not_hide_the_others() {
+    let (dir, name) = (tempfile::tempdir().unwrap(), "a".repeat(250));
+    let (deep, outer) = (dir.path().join("deep"), dir.path().join("outer"));
+    fs::create_dir(&deep).unwrap();
+    for _ in 0..17 {
+        fs::create_dir(&outer).unwrap();
+        fs::rename(&deep, outer.join(&name)).unwrap();
+        fs::rename(&outer, &deep).unwrap();
+    }
+    fs::write(dir.path().join("0.jsonl"), file(&two_holders())).unwrap();
+    assert_eq!(who(dir.path(), 70), (Some(2), true));
+}
+
+#[test]
+fn a_worker_that_exits_waits_for_its_disk_or_says_what_it_has_lost() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = dir.path().join("nat");
+    let (queue, _unread) = mpsc::sync_channel(9);
+    let mut recorders =
+        [Recorder::start(&folder, Default::default()).unwrap(), Recorder::new(queue, Arc::default())];
+    // Nothing can be written while a file is in the folder's place.
+    while fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "")).is_err() {}
+    recorders.iter_mut().for_each(|it| it.record(at(1), &[(at(1), leased(9))], note(1, true).into_iter(), 1));
+    let [slow, stuck] = recorders;
+    assert!(stuck.finish().unwrap_err().to_string().contains("its last 2 entries"));
+    let exit = std::thread::spawn(|| slow.finish());
+    std::thread::sleep(Duration::from_secs(3));
+    fs::remove_file(&folder).unwrap();
+    exit.join().unwrap().unwrap();
+    assert!(fs::read_to_string(&paths(&folder)[0]).unwrap().contains(PORT));
+}

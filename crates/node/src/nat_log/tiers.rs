@@ -1,0 +1,76 @@
+//! Telling the files of several tiers apart. Each tier numbers its slots from 0, so one's lines say nothing of another's ports.
+//!
+//! Tiers that follow each other are read together, since one may have been founded over the other, with its addresses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::SystemTime;
+
+use super::Gap;
+
+/// What one file shows of where it comes from.
+#[derive(Default)]
+pub(super) struct Origin {
+    pub tiers: BTreeSet<u64>,
+    /// The times of its first and last lines.
+    pub span: Option<Gap>,
+    pub names_the_port: bool,
+}
+
+pub(super) struct Tiers {
+    files: Vec<Origin>,
+    /// When each tier's logs begin and end.
+    spans: BTreeMap<u64, Gap>,
+}
+
+impl Tiers {
+    pub fn of(mut files: Vec<Origin>) -> Self {
+        // Before format 8 a file named its tier only when a slot moved. But a worker's next file begins at the very
+        // time at which its last one ends.
+        let mut in_order: Vec<_> =
+            files.iter_mut().filter_map(|it| Some((it.span?, &mut it.tiers))).collect();
+        in_order.sort_by_key(|&(span, _)| span);
+        let (mut seams, mut spans) = (BTreeMap::<SystemTime, u64>::new(), BTreeMap::new());
+        for index in (0..in_order.len()).chain((0..in_order.len()).rev()) {
+            let (span, tiers) = &mut in_order[index];
+            if tiers.is_empty() {
+                tiers.extend(seams.get(&span.from).or(seams.get(&span.until)));
+            }
+            if let Some(&tier) = tiers.first().filter(|_| tiers.len() == 1) {
+                seams.extend([(span.from, tier), (span.until, tier)]);
+                let all = spans.entry(tier).or_insert(*span);
+                *all = Gap { from: all.from.min(span.from), until: all.until.max(span.until) };
+            }
+        }
+        Self { files, spans }
+    }
+
+    /// For each file, whether it is to be left out: its tier ran beside one that has the port, or may have.
+    pub fn foreign(&self) -> Vec<bool> {
+        let own: BTreeSet<_> =
+            self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers).collect();
+        let mut foreign: BTreeSet<_> = own.iter().flat_map(|&&tier| self.beside(tier)).collect();
+        foreign.retain(|tier| !own.contains(tier));
+        let is_foreign =
+            |file: &Origin| !foreign.is_empty() && !file.names_the_port && file.tiers.is_subset(&foreign);
+        self.files.iter().map(is_foreign).collect()
+    }
+
+    /// The lives of the tiers that ran beside another.
+    pub fn mixed(&self) -> Vec<Gap> {
+        self.spans
+            .iter()
+            .filter(|&(&tier, _)| self.beside(tier).next().is_some())
+            .map(|(_, &span)| span)
+            .collect()
+    }
+
+    fn beside(&self, tier: u64) -> impl Iterator<Item = u64> {
+        let span = self.spans.get(&tier);
+        let overlaps =
+            move |other: &Gap| span.is_some_and(|span| span.from < other.until && other.from < span.until);
+        self.spans
+            .iter()
+            .filter(move |&(&other, span)| other != tier && overlaps(span))
+            .map(|(&other, _)| other)
+    }
+}
