@@ -1,5 +1,7 @@
 //! The tier works towards its wanted size, with no autoscaler and nobody typing.
 
+mod destinations;
+
 use ferry_sim::fault::Harm;
 use ferry_sim::traffic::CLIENT;
 use ferry_sim::{NEXT_HOPS, Setup, ms};

@@ -548,6 +548,11 @@ fn a_switch_whose_source_has_missed_the_flip_too_passes_the_packets_of_the_succe
     pass_a_packet_after_a_move_and_a_death(script, cut(&[B, C]), Duration::ZERO, 0);
 }
 
+/// A drained instance inherits only if every other spare is drained too.
+fn cordon_c(script: &mut Script) -> &mut Script {
+    script.begin(Goal::Drain(InstanceId(2)))
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Twist {
     None,
@@ -566,7 +571,7 @@ fn passes_a_packet_after_a_later_release(twist: Twist, heals_after: Duration) ->
         assert!((0..8000).any(|_| script.wait(ms(1)).servers(0) == [server]), "{}", script.world.transcript);
     };
     let mut script = Script::silent(Setup::plain(1), 0);
-    script.wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
+    cordon_c(&mut script).wait(s(1)).world.traffic.switches = vec![SwitchId(1)];
     script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).now(&SWITCHES[..1], cut(&[A, B, C]), s(8));
     let cut_ends = script.world.now + s(8);
     until_served_by(script.begin(Goal::Drain(InstanceId(0))), B);
@@ -679,7 +684,13 @@ fn change_owner(script: &mut Script, step: char) -> Site {
     let instance = [A, B, C].iter().position(|&it| it == owner).unwrap();
     match step {
         'm' => script.begin(Goal::Drain(InstanceId(instance as u16))),
-        _ => script.now(&[owner], Harm::Crash, s(3)),
+        _ => {
+            // A drained instance inherits only if every other spare is drained too.
+            for spare in (0..3).filter(|&it| it != instance as u16) {
+                script.begin(Goal::Drain(InstanceId(spare)));
+            }
+            script.now(&[owner], Harm::Crash, s(3))
+        }
     };
     (0..8000)
         .find_map(|_| script.wait(ms(1)).servers(0).into_iter().find(|&it| it != owner))
@@ -1384,7 +1395,7 @@ fn a_switch_that_is_cut_off_from_the_coordinators_asks_the_successors_for_their_
 #[test]
 fn a_switch_that_has_missed_a_flip_and_a_death_and_the_successors_word_asks_too() {
     let mut script = Script::silent(Setup::plain(1), 0);
-    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, true);
+    let flow = cordon_c(&mut script).wait(s(1)).world.traffic.open(SlotId(0), true, true);
     script.now(&[SWITCHES[0]], cut(&COORDINATORS), FOR_GOOD).begin(Goal::Drain(InstanceId(0))).wait(s(2));
     script.now(&[B], Harm::Crash, FOR_GOOD).wait(ms(1800)).now(
         &[A, C],

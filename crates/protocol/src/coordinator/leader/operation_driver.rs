@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use ferry_wire::api::{Operation, OperationId, Outcome};
 use ferry_wire::log::{Abort, Move, Record};
-use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
+use ferry_wire::{Epoch, InstanceId, NodeId, Owner, SlotId, Time};
 
 use self::pace::Pace;
 use crate::coordinator::detector::FailureDetector;
-use crate::coordinator::plan::choice::Proposal;
+use crate::coordinator::plan::choice::{Leeway, Proposal};
 use crate::coordinator::plan::detours::Detours;
+use crate::coordinator::plan::eligibility::Objection;
 use crate::coordinator::plan::fleet::{Fleet, Transfers};
 use crate::coordinator::plan::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
 use crate::coordinator::state::{CANCELLED, ClusterState};
@@ -48,10 +49,12 @@ pub struct OperationDriver {
 struct Plan {
     workers: Vec<Owner>,
     legs: Vec<Leg>,
-    /// Whether it may give slots to an instance that a next hop ignores.
-    is_forced: bool,
-    /// Those of its workers that a next hop ignores, and when to look for them again.
-    ignored: (Vec<Owner>, Time),
+    made_at: Time,
+    /// The objections that it takes no notice of, because it is forced.
+    waived: Leeway,
+    /// The others, and when to look for them again.
+    objections: BTreeMap<InstanceId, Objection>,
+    review_at: Time,
     /// A stale plan starts no more moves, and is made again once its open ones have closed.
     stale: bool,
 }
@@ -124,7 +127,7 @@ impl OperationDriver {
             _ => true,
         });
         let at_rest = cluster.moves.is_empty() && records.is_empty();
-        self.review_plan(now, cluster, detector, at_rest);
+        self.review_plan(now, operation, cluster, detector, at_rest);
 
         let mut shortage = None;
         if self.plan.is_none() && at_rest && now >= self.plan_at {
@@ -160,20 +163,25 @@ impl OperationDriver {
         records.extend(end);
     }
 
-    /// A plan goes stale when a worker dies or leaves, or a destination is cut off, or ignored by a next hop.
+    /// A plan goes stale when a worker dies or leaves, or a destination is cut off, or would no longer be chosen.
     /// It is dropped once no move is open.
-    fn review_plan(&mut self, now: Time, cluster: &ClusterState, detector: &FailureDetector, at_rest: bool) {
+    fn review_plan(
+        &mut self,
+        now: Time,
+        operation: &Operation,
+        cluster: &ClusterState,
+        detector: &FailureDetector,
+        at_rest: bool,
+    ) {
         if let Some(plan) = &mut self.plan {
             let stays = |worker: &Owner| cluster.is_member(*worker) && !cluster.leaving.contains(worker);
             plan.stale |= cluster.has_orphans() || !plan.workers.iter().all(stays);
             let timing = cluster.timing();
             plan.stale |=
                 plan.legs.iter().any(|leg| detector.cut_off(now, leg.destination, &timing).is_some());
-            if !plan.is_forced && now >= plan.ignored.1 {
-                let fleet = Fleet::new(now, cluster, detector);
-                let ignored = plan.workers.iter().filter(|owner| fleet.is_ignored(owner.worker.instance()));
-                plan.ignored = (ignored.copied().collect(), now + PLAN_RETRY);
-                plan.stale |= plan.legs.iter().any(|leg| plan.ignored.0.contains(&leg.destination));
+            if now >= plan.review_at {
+                plan.review_at = now + PLAN_RETRY;
+                plan.stale |= plan.is_outdated(operation, &Fleet::new(now, cluster, detector));
             }
         }
         self.plan.take_if(|plan| plan.stale && at_rest);
@@ -209,8 +217,10 @@ impl OperationDriver {
                 fleet.bequeath(&[Owner::NOBODY], &workers, cluster.dealing_epoch(), records);
             }
         } else {
-            let (legs, ignored) = (legs(transfers, detector), (Vec::new(), now));
-            self.plan = Some(Plan { workers, legs, is_forced: leeway.ignored, ignored, stale: false });
+            let waived = Leeway { ignored: leeway.ignored, ..Leeway::default() };
+            let (legs, objections) = (legs(transfers, detector), fleet.objections(waived));
+            self.plan =
+                Some(Plan { workers, legs, made_at: now, waived, objections, review_at: now, stale: false });
         }
         Ok(())
     }
@@ -295,7 +305,9 @@ impl Plan {
                 continue;
             }
             let to = self.next_stop(now, leg, detours, cluster, detector);
-            let Some(to) = to.filter(|&to| !detector.is_untried(now, to, cluster)) else { continue };
+            let is_known =
+                |&to: &Owner| !detector.is_untried(now, to, cluster) && !self.awaits_check(now, to, cluster);
+            let Some(to) = to.filter(is_known) else { continue };
             let parties = [leg.source, to];
             let has_room = |worker| busy.get(worker).is_none_or(|&moves| moves < MOVES_PER_WORKER);
             if parties.iter().all(has_room) && pace.take_step(now, epoch) {
@@ -304,6 +316,25 @@ impl Plan {
                 epoch.0 += 1;
             }
         }
+    }
+
+    /// Flows that would die with their instance wait only so long for a destination's report.
+    fn awaits_check(&self, now: Time, destination: Owner, cluster: &ClusterState) -> bool {
+        self.objections.get(&destination.worker.instance()) == Some(&Objection::Unchecked)
+            && !(cluster.must_empty() && now - self.made_at >= WAIT_FOR_CAPACITY)
+    }
+
+    /// Whether there is a new objection to one of its destinations, which a new plan would do without.
+    fn is_outdated(&mut self, operation: &Operation, fleet: &Fleet) -> bool {
+        let before = std::mem::replace(&mut self.objections, fleet.objections(self.waived));
+        let destinations = self.legs.iter().map(|leg| leg.destination);
+        let mut doubtful =
+            destinations.filter(|it| self.objections.contains_key(&it.worker.instance())).peekable();
+        if before == self.objections || doubtful.peek().is_none() {
+            return false;
+        }
+        let fresh = fleet.propose(&operation.goal, operation.instances, fleet.cluster.forced == operation.id);
+        !fresh.is_ok_and(|fresh| doubtful.all(|worker| fresh.transfers.keys().any(|&(_, to)| to == worker)))
     }
 
     /// Where a leg's next move goes. None while it waits for a relay to pass on what it has, so that a relay
@@ -325,7 +356,7 @@ impl Plan {
         let timing = cluster.timing();
         let is_fit = |&worker: &Owner| {
             !detector.is_lost(worker)
-                && !self.ignored.0.contains(&worker)
+                && !self.objections.contains_key(&worker.worker.instance())
                 && detector.cut_off(now, worker, &timing).is_none()
         };
         let relay = detours.relay([leg.source, leg.destination], self.workers.iter().copied().filter(is_fit));

@@ -46,6 +46,8 @@ pub struct Reconciler {
     began_at: Time,
     /// The last operation whose balance has been checked.
     checked: OperationId,
+    /// The last that ended while an instance that serves was not heard, and so could not be given its share.
+    hindered: OperationId,
     /// Since when an instance that serves has been cut off.
     cut_off_since: Option<Time>,
     /// Why the last plan did not fit, unless the tier has since had no need of one.
@@ -65,6 +67,9 @@ impl Reconciler {
         }
 
         let fleet = Fleet::new(now, cluster, detector);
+        if idle_for < CONFIRM_FOR && !fleet.hears_all_that_serve() {
+            self.hindered = cluster.last_operation();
+        }
         let size = wanted.instances.min(fleet.available());
         let (why, is_needed) = match self.difference(now, size, wanted, &fleet) {
             Some(why) => (why, Need::Always),
@@ -135,13 +140,15 @@ impl Reconciler {
         }
     }
 
-    /// True once for each operation that may have left the tier unbalanced: it gave up, or it was planned from loads
-    /// that a burst has since outdated. What this begins is not checked in turn, so changing traffic cannot keep
+    /// True once for each operation that may have left the tier unbalanced: it gave up, it was hindered, or it was
+    /// planned from loads that a burst has since outdated. What this begins is not checked in turn, so changing traffic cannot keep
     /// flows moving for ever.
     fn take_unchecked(&mut self, fleet: &Fleet) -> bool {
         let is_unchecked = fleet.cluster.operations.back().is_some_and(|last| {
             last.id != self.checked
-                && (gave_up(last) || !last.goal.is_automatic() && last.outcome == Some(Outcome::Complete))
+                && (gave_up(last)
+                    || last.id == self.hindered
+                    || !last.goal.is_automatic() && last.outcome == Some(Outcome::Complete))
         });
         let is_due = is_unchecked && fleet.hears_all_that_serve();
         if is_due {

@@ -1,7 +1,7 @@
 //! Which instances should serve for a goal.
 //!
 //! Those that serve are kept, so that least moves. Three kinds of spare are avoided: one that an operator has
-//! drained, one that is in back-off, and one that a next hop ignores. [`Leeway`] says when they are used all the same.
+//! drained, one that is in back-off, and one that is not [eligible](super::eligibility). [`Leeway`] says when they are used all the same.
 
 use std::cmp::Reverse;
 
@@ -17,6 +17,10 @@ pub struct Leeway {
     pub any_host: bool,
     /// Those that a next hop ignores.
     pub ignored: bool,
+    /// Those that moves keep failing to reach.
+    pub unreached: bool,
+    /// Those that serve, and that the leader does not hear.
+    pub unheard: bool,
 }
 
 /// Who would serve, and what must move for that.
@@ -31,7 +35,7 @@ pub struct Proposal {
 impl Fleet<'_> {
     /// How many instances the tier could have serve without an operator. Each of their workers needs a slot.
     pub fn available(&self) -> u16 {
-        self.candidates(&Goal::Rebalance, Leeway::default()).len() as u16
+        self.candidates(&Goal::Rebalance, Leeway { unreached: true, ..Leeway::default() }).len() as u16
     }
 
     /// How many instances will serve once an operator's goal is reached, or why it cannot be.
@@ -57,7 +61,10 @@ impl Fleet<'_> {
     }
 
     fn check_scale(&self, size: u16) -> Result<(), String> {
-        let able = self.ranked(&Goal::Scale(size), Leeway { any_host: true, ignored: true });
+        let able = self.ranked(
+            &Goal::Scale(size),
+            Leeway { any_host: true, ignored: true, unreached: true, unheard: true },
+        );
         // One that is leaving is expected back, and is emptied meanwhile.
         let expected = self.instances.values().filter(|instance| instance.leaving).count();
         if !able.is_empty() && able.len() + expected < size.into() {
@@ -85,19 +92,37 @@ impl Fleet<'_> {
     ///
     /// Flows must leave an instance that is about to exit, or they die with it. So if the instances that the goal
     /// prefers cannot carry them, any will do, and no next hop can hold up a SIGTERM.
+    ///
+    /// An instance that moves may never reach would keep another from being emptied, so it is then the last resort.
+    /// A tier that only grows loses nothing by trying it again.
     pub fn propose(&self, goal: &Goal, size: u16, is_forced: bool) -> Result<Proposal, String> {
-        let preferred = Leeway { any_host: matches!(goal, Goal::Scale(_)), ignored: is_forced };
+        let is_emptying = self.cluster.must_empty()
+            || matches!(goal, Goal::Drain(_))
+            || goal.is_automatic() && self.instances.values().any(|it| it.cordoned && it.slots > 0);
+        let preferred = Leeway {
+            any_host: matches!(goal, Goal::Scale(_)),
+            ignored: is_forced,
+            unreached: !is_emptying,
+            unheard: false,
+        };
         let proposal = self.propose_with(goal, size, preferred);
         let must_empty = self.cluster.must_empty() && !goal.is_autoscale();
         let is_poor = match &proposal {
             Ok(proposal) => must_empty && self.overload(proposal).is_some(),
             Err(_) => must_empty || matches!(goal, Goal::Drain(_)),
         };
-        match is_poor {
+        let (proposal, leeway) = match is_poor {
             true => {
-                self.propose_with(goal, size, Leeway { any_host: true, ignored: is_forced || must_empty })
+                let wider = Leeway { any_host: true, ignored: is_forced || must_empty, ..preferred };
+                (self.propose_with(goal, size, wider), wider)
             }
-            false => proposal,
+            false => (proposal, preferred),
+        };
+        match proposal {
+            Err(_) if is_emptying => {
+                self.propose_with(goal, size, Leeway { unreached: true, unheard: must_empty, ..leeway })
+            }
+            proposal => proposal,
         }
     }
 
@@ -120,20 +145,37 @@ impl Fleet<'_> {
         }
         chosen.truncate(size.into());
         let workers: Vec<_> = chosen.iter().flat_map(|instance| &instance.workers).copied().collect();
-        // An instance that a next hop ignores may keep the slots that it has, and gets no more.
+        // An instance that may take no slots keeps those that it has.
         let mut untouched = Vec::<Owner>::new();
         loop {
-            let transfers = self.plan(&workers, &untouched).map_err(|shortfall| {
-                let ignored = self.name_ignored(untouched.iter().map(|it| it.worker.instance()));
-                let remedy = "check its firewall, start another instance, or repeat the command with --force";
-                ignored.map_or(shortfall, |it| format!("{it}, and no other has room for the flows; {remedy}"))
-            })?;
-            let ignored = self.ignored_destinations(&transfers).next().filter(|_| !leeway.ignored);
-            match ignored {
-                Some(id) => untouched.extend(&self.instances[&id].workers),
+            let planned = self.plan(&workers, &untouched);
+            let transfers =
+                planned.map_err(|shortfall| self.blame(&untouched, leeway).unwrap_or(shortfall))?;
+            let mut takers =
+                transfers.keys().map(|(_, destination)| &self.instances[&destination.worker.instance()]);
+            match takers.find(|instance| !instance.may_take_slots(leeway)) {
+                Some(instance) => untouched.extend(&instance.workers),
                 None => return Ok(Proposal { instances: chosen.len() as u16, workers, transfers, leeway }),
             }
         }
+    }
+
+    /// Says why a plan that did not fit could give these workers nothing.
+    fn blame(&self, untouched: &[Owner], leeway: Leeway) -> Option<String> {
+        let mut ids = untouched.iter().map(|it| it.worker.instance());
+        let (cause, remedy) = match self.name_ignored(ids.clone()).filter(|_| !leeway.ignored) {
+            Some(ignored) => {
+                (ignored, "check its firewall, start another instance, or repeat the command with --force")
+            }
+            None => {
+                let id = ids.find(|id| !self.instances[id].reachable)?;
+                (
+                    format!("instance {id} is out of reach"),
+                    "mend its network, or start another instance and `ferry fill` that",
+                )
+            }
+        };
+        Some(format!("{cause}, and no other has room for the flows; {remedy}"))
     }
 
     /// The instances that a goal may use, the best first, as far as there are slots for their workers.
@@ -153,14 +195,15 @@ impl Fleet<'_> {
             instance.can_serve()
                 && *goal != Goal::Drain(id)
                 && (!is_avoided || leeway.any_host || *goal == Goal::Fill(id))
-                && (!is_spare || instance.ignored_by.is_empty() || leeway.ignored)
+                && (!is_spare || instance.may_take_slots(leeway) || *goal == Goal::Fill(id))
         };
         let mut ranked: Vec<_> = self.instances.iter().filter(may_use).collect();
         let heated = self.workers_with_hot_slots();
         ranked.sort_by_key(|&(&id, instance)| {
             let is_cool = !instance.workers.iter().any(|worker| heated.contains(worker));
-            let faults = (!instance.ignored_by.is_empty(), instance.backed_off, instance.cordoned);
-            (*goal != Goal::Fill(id), instance.slots == 0, faults, is_cool, Reverse(instance.slots))
+            let (is_spare, is_ignored) = (instance.slots == 0, !instance.ignored_by.is_empty());
+            let faults = (is_ignored, is_spare && instance.unreached, instance.backed_off, instance.cordoned);
+            (*goal != Goal::Fill(id), is_spare, faults, is_cool, Reverse(instance.slots))
         });
         ranked.into_iter().map(|(_, instance)| instance).collect()
     }

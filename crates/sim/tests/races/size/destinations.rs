@@ -1,0 +1,71 @@
+//! Flows go only to instances that can serve them.
+
+use super::*;
+
+#[test]
+fn a_restarted_instance_is_not_filled_before_it_is_known_that_its_next_hops_answer() {
+    for wait_ms in (100..900).step_by(100) {
+        let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(12) };
+        setup.config.edge.routes.iter_mut().for_each(|route| route.via = NEXT_HOPS[..2].into());
+        let mut script = Script::silent(setup, 0);
+        ignore(script.terminate(1, ms(10)), 1);
+        ask_unforced(script.wait(ms(wait_ms)), Goal::Fill(InstanceId(1)));
+        assert_eq!(script.wait(s(2)).serving(), [0], "asked after {wait_ms} ms");
+    }
+}
+
+#[test]
+fn a_spare_that_no_move_reaches_does_not_keep_an_instance_from_exiting() {
+    let mut script = tier(3, 4);
+    script.now(&[D], cut(&[A, B, C]), FOR_GOOD).terminate(0, FOR_GOOD).wait(s(15));
+    assert_eq!(script.serving(), [1, 2]);
+    assert!(script.world.terminated.is_empty());
+}
+
+#[test]
+fn a_spare_that_no_move_reaches_gives_way_to_another() {
+    let mut script = tier(2, 4);
+    script.now(&[C], cut(&[A, B, D]), FOR_GOOD).now(&[A], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.wait(s(20)).serving(), [1, 3]);
+}
+
+#[test]
+fn the_only_destination_is_tried_until_moves_reach_it() {
+    let mut script = tier(1, 2);
+    assert_eq!(script.now(&[B], cut(&[A]), s(10)).terminate(0, FOR_GOOD).wait(s(25)).serving(), [1]);
+}
+
+#[test]
+fn an_instance_that_is_not_heard_gets_no_slots_until_it_is() {
+    let mut script = tier(3, 3);
+    script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2)).configure(|config| config.timeouts.udp *= 2);
+    assert_eq!(shares(script.wait(s(1)).terminate(0, FOR_GOOD).wait(s(3))), [4, 8]);
+    assert_eq!(shares(script.wait(s(20))), [6, 6]);
+}
+
+#[test]
+fn an_instance_that_is_not_heard_is_better_than_none_for_flows_that_would_die() {
+    let mut script = tier(2, 2);
+    script.now(&[B], cut(&COORDINATORS), FOR_GOOD).wait(s(2));
+    let Response::Rejected(why) = ask_unforced(&mut script, Goal::Drain(InstanceId(0))) else {
+        panic!("it was begun")
+    };
+    assert!(why.starts_with("instance 1 is out of reach"), "{why}");
+    assert_eq!(script.terminate(0, FOR_GOOD).wait(s(3)).serving(), [1]);
+}
+
+#[test]
+fn a_drained_instance_inherits_nothing_while_there_is_another_spare() {
+    let mut script = tier(2, 3);
+    script.begin(Goal::Drain(InstanceId(0))).wait(s(1)).now(&[B], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.wait(s(4)).serving(), [2]);
+}
+
+#[test]
+fn a_next_hops_outage_does_not_hide_that_it_ignores_a_spare() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.wait(s(2));
+    [0, 2].into_iter().for_each(|instance| ignore(&mut script, instance));
+    assert!(matches!(ask_unforced(script.wait(s(3)), Goal::Scale(2)), Response::Operation(_)));
+    assert_eq!(script.wait(s(5)).serving(), [0, 2]);
+}

@@ -1,0 +1,21 @@
++++
+status = "mended"
++++
+
+# unheard-destination: an instance that the leader does not hear is given slots
+
+## How it showed
+An independent test cut one of three instances off from the coordinators. A drain gave it 21 more slots. If it had missed a change of configuration, it refused each move, and an instance that got SIGTERM never emptied.
+
+## Cause
+An unheard instance must keep its slots, so it stayed in the plan, which then gave it a full share.
+
+## Fix
+It keeps what it has and gets no more, unless it is the only place for flows that would otherwise die. Once it is heard again, the leader checks the balance.
+
+## Cost
+A drain is refused if the only other instance that serves is out of reach.
+
+## Tests
+- `an_instance_that_is_not_heard_gets_no_slots_until_it_is` in `crates/sim/tests/races/size/destinations.rs`
+- `an_instance_that_is_not_heard_is_better_than_none_for_flows_that_would_die` in `crates/sim/tests/races/size/destinations.rs`
