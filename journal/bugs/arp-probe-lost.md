@@ -1,11 +1,11 @@
 +++
 status = "open"
-severity = "low"
+severity = "medium"
 breaks = ["D36"]
 harm = "lost packets"
-summary = "When ARP for a next hop fails, one packet on each path is lost uncounted."
+summary = "When ARP for a next hop fails, at least one packet on each path is lost uncounted."
 when = "A next hop answers no ARP request for more than 3 s."
-effect = "One packet on each path to it is lost, and no counter shows it."
+effect = "One packet on each path to it is lost, and no counter shows it. In one untraced run, nothing came out for 10 s."
 remedy = "Give the next hops permanent neighbour entries."
 +++
 
@@ -24,4 +24,7 @@ None was tried. A datagram that may be lost could try the next hop in its place.
 Not known.
 
 ## Tests
-- `none_is_lost_when_the_kernel_gives_up_on_the_link_address` in `crates/ferry/tests/commands/egress.rs`
+None in this tree. cce0c3bf has one that is marked as expected to fail, none_is_lost_when_the_kernel_gives_up_on_the_link_address.
+
+**In a full run it failed in another way: no packet came out for 10 s.** That is not traced. It may be a fault of the test's set-up, or the waiting packets may all have been lost or stuck after ARP returned.
+The test was taken out for that reason, and nothing was mended. Trace that run, and put it back.

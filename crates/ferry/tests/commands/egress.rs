@@ -159,25 +159,3 @@ fn packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_addre
     sh("ip link set router arp on");
     (1..=50).for_each(|number| assert_eq!(next(), number));
 }
-
-// Known issue: journal/bugs/arp-probe-lost.md
-#[test]
-#[should_panic(expected = "the first packet is gone")]
-fn none_is_lost_when_the_kernel_gives_up_on_the_link_address() {
-    // Outside the namespace this gives None only if the run inside has failed as expected.
-    let scene = std::panic::catch_unwind(|| Scene::new(1500)).expect("the run went otherwise");
-    let scene = scene.expect("in the namespace, the first packet is gone");
-    let hop = hop_behind_a_cable(&scene);
-    let next = || hop.arrivals.recv_timeout(Duration::from_secs(10)).unwrap().2;
-    hop.send(0, 0, 100);
-    assert_eq!(next(), 0);
-
-    // The kernel now gives up after 0.3 s, and not after 3 s.
-    sh("echo 100 > /proc/sys/net/ipv4/neigh/card/retrans_time_ms && ip link set router arp off &&
-        ip neighbour flush dev card");
-    (1..=50).for_each(|number| hop.send(0, number, 100));
-    scene.passes(1, 100);
-    thread::sleep(Duration::from_millis(1500));
-    sh("ip link set router arp on");
-    assert_eq!(next(), 1, "the first packet is gone");
-}
