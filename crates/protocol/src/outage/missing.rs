@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_wire::{Owner, Time};
+use ferry_wire::{InstanceId, Owner, Time};
 
 use super::{Census, GRACE_LEASES, LONGEST_HOLD_LEASES, Sighting};
 use crate::timing::Timing;
@@ -15,6 +15,9 @@ use crate::timing::Timing;
 pub struct Missing {
     /// How much of the longest hold each has left.
     workers: BTreeMap<Owner, Duration>,
+    /// While an outage lasts, the instances as it began, each with whether it served. Spares that join or are filled
+    /// meanwhile do not show that the network is back.
+    at_first: BTreeMap<InstanceId, bool>,
     /// Never, while the outage lasts.
     grace_ends_at: Time,
     reviewed_at: Option<Time>,
@@ -26,6 +29,14 @@ impl Missing {
         let elapsed = self.reviewed_at.replace(now).map_or(Duration::ZERO, |at| now - at);
         let census = Census::new(workers.iter().copied());
         let is_outage = census.shows_outage();
+        let as_at_first = |it: &Sighting| {
+            Some(Sighting { has_slots: *self.at_first.get(&it.worker.worker.instance())?, ..*it })
+        };
+        let goes_on = Census::new(workers.iter().filter_map(as_at_first)).shows_outage();
+        if !goes_on {
+            self.at_first = census.0.iter().filter(|_| is_outage).map(|(&id, it)| (id, it.serves)).collect();
+        }
+        let is_outage = is_outage || goes_on;
         // While nobody is heard, nobody could inherit, so there is nothing to gain by giving up.
         let spent = if census.hears_any() { elapsed } else { Duration::ZERO };
 
@@ -83,9 +94,7 @@ mod tests {
         assert_eq!(awaited_after(&[("SSSS", 600), ("sSSS", 30)]), [0; 0]);
     }
 
-    // Known issue: journal/bugs/diluted-outage.md
     #[test]
-    #[should_panic(expected = "the wait has ended")]
     fn filling_a_spare_does_not_end_the_wait_for_an_outage() {
         assert_eq!(awaited_after(&[("SSSssi", 24)]), [0, 1, 2]);
         assert_eq!(awaited_after(&[("SSSssi", 4), ("SSSsss", 20)]), [0, 1, 2], "the wait has ended");

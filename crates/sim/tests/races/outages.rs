@@ -335,6 +335,14 @@ fn a_tier_that_takes_an_outage_for_deaths_breaks_the_budget_for_availability() {
     assert_eq!(broken.iter().map(|it| it.promise).collect::<Vec<_>>(), [Promise::Available]);
 }
 
+#[test]
+fn a_scale_during_an_outage_fences_nobody() {
+    let mut script = tier(5, 1);
+    script.unplug(&workers(0..3), s(22)).wait(s(4)).begin(Goal::Scale(6));
+    assert_eq!(script.expect_of(&["fenced"], s(24), &[]).serving().len(), 6);
+    script.end();
+}
+
 /// TCP backs off all through the gap, so the leader hears nothing between the cuts.
 // Known issue: journal/bugs/second-blip.md
 #[test]
