@@ -344,9 +344,7 @@ fn a_scale_during_an_outage_fences_nobody() {
 }
 
 /// TCP backs off all through the gap, so the leader hears nothing between the cuts.
-// Known issue: journal/bugs/second-blip.md
 #[test]
-#[should_panic(expected = "log: fenced")]
 fn an_instance_that_is_cut_off_twice_for_a_second_and_a_half_keeps_its_flows() {
     for (phase, gap) in (0..500).step_by(50).flat_map(|phase| [200, 300, 400].map(|gap| (ms(phase), ms(gap))))
     {
