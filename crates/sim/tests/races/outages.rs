@@ -355,9 +355,7 @@ fn an_instance_that_is_cut_off_twice_for_a_second_and_a_half_keeps_its_flows() {
     }
 }
 
-// Known issue: journal/bugs/unstored-fence.md
 #[test]
-#[should_panic(expected = "log: fenced")]
 fn a_worker_keeps_its_flows_while_most_witnesses_cannot_write() {
     let mut script = tier(2, 0);
     script.stall_disks(&[0, 1], s(10)).unplug(&[A], ms(3500)).keeps_every_flow(s(14));

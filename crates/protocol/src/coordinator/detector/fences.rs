@@ -188,7 +188,7 @@ impl FailureDetector {
             now - contact.in_reach_since >= settles_in && (serves || !cluster.leaving.contains(&other))
         };
         // Until the witnesses have stored a fence it brings no successor nearer, and only keeps the worker from a lease.
-        (self.hears_switches || self.witnesses_answer)
+        (!self.doubts_witnesses() || self.witnesses_answer)
             && self.obstacle(now, cluster).is_none()
             && cluster.table.workers().any(|(other, _)| other != of && can_inherit(other))
     }
