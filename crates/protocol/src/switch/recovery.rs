@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use ferry_wire::datagram::{Header, Standing, read_value};
 use ferry_wire::event::Event;
-use ferry_wire::table::Version;
+use ferry_wire::table::{Applicant, Version};
 use ferry_wire::witness::TableFile;
 use ferry_wire::{Epoch, Identity, NodeId, SwitchId, Time};
 
@@ -46,10 +46,13 @@ enum Step {
 }
 
 impl Recovery {
-    /// None unless the file is this switch's at this address, and there is an incarnation left to take.
-    pub fn new(id: SwitchId, address: SocketAddr, file: TableFile) -> Option<Self> {
+    /// None unless the file is this switch's at this address, and there is an incarnation left to take. The log goes by the
+    /// formats that the table lists, so a build that has been rolled back must join afresh.
+    pub fn new(id: SwitchId, own: &Applicant, file: TableFile) -> Option<Self> {
         let member = file.table.members.get(&NodeId::Switch(id))?;
-        let is_ours = member.applicant.address == address
+        let is_ours = member.applicant.address == own.address
+            && own.formats.contains(member.applicant.formats.newest)
+            && own.formats.contains(file.table.format)
             && member.incarnation == file.incarnation.as_listed()
             && soundness::table(&file.table);
         is_ours.then_some(file).and_then(Self::after)

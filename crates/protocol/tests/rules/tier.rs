@@ -123,6 +123,7 @@ impl Tier {
     pub fn switch_news(&self, silent: &[Owner]) -> News {
         let RoutingTable { version, digest, .. } = self.cluster.table;
         News::Switch {
+            formats: None,
             version,
             digest,
             awaited: Vec::new(),

@@ -100,6 +100,7 @@ impl Bench {
         }
         for &switch in switches {
             let news = News::Switch {
+                formats: None,
                 version,
                 digest,
                 awaited: Vec::new(),

@@ -111,9 +111,7 @@ fn a_forgotten_switch_is_not_ready_though_a_fenced_worker_still_lists_it() {
 }
 
 /// The log would go on saying that it speaks the newer format.
-// Known issue: journal/bugs/recovered-old-build.md
 #[test]
-#[should_panic(expected = "the old build has recovered")]
 fn a_build_that_was_rolled_back_does_not_take_the_place_of_the_newer_one() {
     let mut script = idle_tier();
     let mut files = script.world.copy_switch_disk(SwitchId(0));
