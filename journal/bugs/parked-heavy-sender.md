@@ -26,5 +26,5 @@ The checker follows the log and redirects, but not parking, so it takes all of t
 None was tried. The checker could count a parked slot's packets on the link where they wait.
 
 ## Tests
-Expected to fail: `the_seed_in_which_a_heavy_senders_slot_is_parked_passes` in `crates/sim/tests/seeds.rs`.
+None shows it now. Since the rules for fences changed, its seed takes another course, and `the_seed_in_which_a_heavy_senders_slot_is_parked_passes` passes.
 `every_overloads_queue_is_short` leaves this seed to that test.

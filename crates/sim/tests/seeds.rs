@@ -213,9 +213,7 @@ fn the_seed_in_which_a_long_hold_ends_at_a_worker_with_no_room_passes() {
     run_known_delay(MOVE_INTO_OVERLOAD, 2, us(50_529), "a move's backlog was served too late");
 }
 
-// Known issue: journal/bugs/parked-heavy-sender.md
 #[test]
-#[should_panic(expected = "light senders were shed and a parked heavy one was not")]
 fn the_seed_in_which_a_heavy_senders_slot_is_parked_passes() {
     if let Err(violation) = run(PARKED_HEAVY_SENDER, None, Detail::Nothing).verdict {
         assert_breaks_only(&violation, Promise::FairShedding);
