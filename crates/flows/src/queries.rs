@@ -42,10 +42,11 @@ impl Id {
             });
         }
         let header = data.first_chunk().filter(|header| server_port == NTP_PORT && is_ntp(header))?;
-        // A server gives the client's transmit timestamp as its origin timestamp (RFC 5905, section 8).
+        // A server gives the client's transmit timestamp as its origin timestamp, and a passive peer the active one's
+        // (RFC 5905, section 8).
         let (repeated, is_query) = match header[0] & 7 {
-            3 => (&header[40..48], true),
-            4 => (&header[24..32], false),
+            1 | 3 => (&header[40..48], true),
+            2 | 4 => (&header[24..32], false),
             _ => return None,
         };
         Some(Self { value: SipHasher13::new().hash(repeated) as u16, protocol: NTP, is_query })
@@ -57,21 +58,30 @@ fn is_ntp(&[first, stratum, _, _, delay, _, _, _, dispersion, ..]: &[u8; NTP_HEA
     (1..=4).contains(&(first >> 3 & 7)) && stratum <= 16 && matches!(delay, 0 | 0xFF) && dispersion == 0
 }
 
-/// Whether this is a standard DNS query or answer with one question of the Internet class, or an error that is only a header.
+/// Whether this is a DNS query, NOTIFY or UPDATE, or the answer to one.
 fn is_dns(data: &[u8]) -> bool {
-    let Some((&[_, _, flags, code, 0, questions, ..], mut rest)) =
+    const QUERY: u8 = 0;
+    const NOTIFY: u8 = 4;
+    const UPDATE: u8 = 5;
+    let Some((&[_, _, flags, code, 0, questions, ref counts @ ..], mut rest)) =
         data.split_first_chunk::<DNS_HEADER_BYTES>()
     else {
         return false;
     };
-    let (is_answer, opcode) = (flags >> 7 == 1, flags >> 3 & 0xF);
-    if opcode != 0 || questions != 1 {
-        return opcode == 0 && is_answer && code & 0xF != 0 && rest.is_empty();
+    let (is_answer, opcode @ (QUERY | NOTIFY | UPDATE)) = (flags >> 7 == 1, flags >> 3 & 0xF) else {
+        return false;
+    };
+    if questions != 1 {
+        // An error may be only a header, and so may any answer to an update (RFC 2136, section 3.8). A client asks for a
+        // cookie with only an OPT record (RFC 7873, section 5.4).
+        return is_answer && (code & 0xF != 0 || opcode == UPDATE) && rest.is_empty()
+            || matches!((questions, counts, rest), (0, [0, 0, 0, 0, 0, 1], [0, 0, 41, ..]));
     }
     while let [length @ 1..=63, label @ ..] = rest {
         rest = label.get(usize::from(*length)..).unwrap_or_default();
     }
-    matches!(rest, [0, _, _, 0, 1, ..])
+    // The classes are IN, CH, HS, NONE and ANY.
+    matches!(rest, [0, _, _, 0, 1 | 3 | 4 | 254 | 255, ..])
 }
 
 /// What a flow of queries has done so far. All is zero for any other flow.

@@ -419,9 +419,7 @@ fn two_dns_vips_that_share_a_backend_take_every_hairpinned_lookup() {
     assert_eq!(refused(&two_dns_vips(512)), 0, "hairpinned lookups were refused");
 }
 
-// Known issue: journal/bugs/real-dns-after-failover.md
 #[test]
-#[should_panic(expected = "real DNS was refused")]
 fn a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries() {
     let changed = |at: usize, byte| {
         let mut message = dns(1, false);
@@ -438,6 +436,28 @@ fn a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries() {
     };
     assert_eq!(passing(Tier::new(&with_defaults(1))), 3);
     assert_eq!(passing(Tier::successor(&with_defaults(1))), 3, "real DNS was refused");
+}
+
+#[test]
+fn so_it_does_the_other_exchanges_of_dns_and_ntp_and_they_end_as_soon() {
+    let in_mode = |mode: u8, is_answer| [&[0x20 | mode], &ntp(1, is_answer)[1..]].concat();
+    let header = |flags, additional| vec![0, 1, flags, 0, 0, 0, 0, 0, 0, 0, 0, additional];
+    let cookie =
+        |flags| [&header(flags, 1)[..], &[0, 0, 41, 4, 0, 0, 0, 0, 0, 0, 12, 0, 10, 0, 8], &[7; 8]].concat();
+    let update = [&[0, 1, 5 << 3], &dns(1, false)[3..]].concat();
+    for (port, query, answer) in [
+        (123, in_mode(1, false), in_mode(2, true)),
+        (53, update, header(0x80 | 5 << 3, 0)),
+        (53, cookie(0), cookie(0x80)),
+    ] {
+        let (mut tier, server) = (Tier::successor(&with_defaults(1)), end([198, 51, 100, 1], port));
+        tier.wait(SECOND * 15);
+        let port = tier.maps(&datagram(TENANT, server, &query));
+        tier.forwards(Outside, &datagram(server, port, &answer), Tenants);
+        tier.wait(SECOND * 6);
+        tier.expire();
+        assert_eq!(tier.counts().0, 0);
+    }
 }
 
 // Known issue: journal/bugs/late-answer-failover.md
