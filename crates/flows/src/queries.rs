@@ -51,6 +51,11 @@ impl Id {
         };
         Some(Self { value: SipHasher13::new().hash(repeated) as u16, protocol: NTP, is_query })
     }
+
+    /// For a backend's datagram, which does not show its VIP's port.
+    pub fn of_backend(datagram: &[u8]) -> Option<Self> {
+        Self::of(datagram, NTP_PORT)
+    }
 }
 
 /// Whether the version and the stratum exist, and the root delay and dispersion are under 256 s.
@@ -164,6 +169,16 @@ impl Queries {
     /// Those of its queries, in their order.
     pub fn ids(&self) -> &[u16] {
         &self.ids[..MOST_IDS.min(self.id_count.into())]
+    }
+
+    /// The same, if it is a lookup of which no other answer can come.
+    pub fn all_ids(&self) -> Option<&[u16]> {
+        (self.is_brief() && !self.has(OVERFLOWED)).then(|| self.ids())
+    }
+
+    /// Whether this is an answer, and surely to none of its queries.
+    pub fn has_not_asked_for(self, id: Id) -> bool {
+        self.has(id.protocol) && !id.is_query && !self.has(OVERFLOWED) && !self.ids().contains(&id.value)
     }
 
     /// Whether there have been as many answers as queries, so that neither end waits for anything.

@@ -1,6 +1,6 @@
 //! DNS and NTP flows, which last by what they do, and the early reuse of their ports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -385,9 +385,7 @@ fn passes_the_old_answer(mut tier: Tier) -> bool {
     verdict == Verdict::Forward(Outside) && Seen::read(&out).source == OTHER_DNS
 }
 
-// Known issue: journal/bugs/two-dns-vips.md
 #[test]
-#[should_panic(expected = "hairpinned lookups were refused")]
 fn two_dns_vips_that_share_a_backend_take_every_hairpinned_lookup() {
     let refused = |config: &Config| {
         let (mut tier, mut refused) = (Tier::new(config), 0);
@@ -460,9 +458,7 @@ fn so_it_does_the_other_exchanges_of_dns_and_ntp_and_they_end_as_soon() {
     }
 }
 
-// Known issue: journal/bugs/late-answer-failover.md
 #[test]
-#[should_panic(expected = "an old answer passed in another VIP's flow")]
 fn a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover() {
     assert!(!passes_the_old_answer(after_a_lookup(&two_dns_vips(16))));
     let mut successor = Tier::successor(&two_dns_vips(16));
@@ -470,13 +466,88 @@ fn a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover() {
     assert!(!passes_the_old_answer(successor), "an old answer passed in another VIP's flow");
 }
 
-// Known issue: journal/bugs/late-answer-new-vip.md
 #[test]
-#[should_panic(expected = "an old answer passed in the new VIP's flow")]
 fn a_late_answer_does_not_pass_in_the_flow_of_a_vip_that_was_added_since() {
     let mut before = two_dns_vips(16);
     before.vips.truncate(1);
     let mut tier = after_a_lookup(&before);
     tier.follow(&[&before, &two_dns_vips(16)]);
     assert!(!passes_the_old_answer(tier), "an old answer passed in the new VIP's flow");
+}
+
+/// A tenant, as a VIP sees it.
+const HAIRPINNED: SocketAddrV4 = end([203, 0, 113, 1], 40_000);
+
+/// Gives the client that the backend sees, unless the lookup is refused.
+fn ask(tier: &mut Tier, vip: SocketAddrV4, id: u16) -> Option<SocketAddrV4> {
+    let (verdict, out) = tier.send(Outside, &datagram(HAIRPINNED, vip, &dns(id, false)));
+    (verdict == Verdict::Forward(Backends)).then(|| Seen::read(&out).source)
+}
+
+fn backend_passes(tier: &mut Tier, data: &[u8]) -> bool {
+    tier.send(Backends, &datagram(BACKEND, HAIRPINNED, data)).0 == Verdict::Forward(Outside)
+}
+
+#[test]
+fn a_public_port_that_asks_two_vips_in_turn_gets_nothing_of_the_other_ones() {
+    for is_swept in [false, true] {
+        let (mut alone, both) = (two_dns_vips(1), two_dns_vips(1));
+        alone.vips.truncate(1);
+        let mut tier = Tier::new(&alone);
+        for (id, vip) in (1..).zip([DNS, OTHER_DNS, DNS]) {
+            assert_eq!(ask(&mut tier, vip, id), Some(HAIRPINNED));
+            assert!(!backend_passes(&mut tier, &dns(id - 1, true)));
+            assert!(backend_passes(&mut tier, &dns(id, true)));
+            tier.wait(SECOND * 9);
+            if is_swept {
+                tier.expire();
+            }
+            tier = moved(tier, &both, Duration::ZERO);
+        }
+        // A flow that has more queries than a record can hold still gets neither an earlier answer, nor a stream.
+        (10..20).for_each(|id| assert_eq!(ask(&mut tier, DNS, id), Some(HAIRPINNED)));
+        assert!((10..20).all(|id| backend_passes(&mut tier, &dns(id, true))));
+        assert!(!backend_passes(&mut tier, &dns(2, true)) && !backend_passes(&mut tier, b"odd"));
+    }
+}
+
+#[test]
+fn nor_does_it_with_the_same_identifier_after_the_backend_has_changed_its_vip() {
+    let [mut before, mut after] = [two_dns_vips(1), two_dns_vips(1)];
+    before.vips.remove(1);
+    after.vips.remove(0);
+    let mut tier = Tier::new(&before);
+    ask(&mut tier, DNS, 1);
+    tier.wait(SECOND * 40);
+    tier.expire();
+    tier.follow(&[&before, &after]);
+    assert!(ask(&mut tier, OTHER_DNS, 1).is_some());
+    assert!(!backend_passes(&mut tier, &dns(1, true)));
+}
+
+/// The balancer's slot may have lost its notes, and then only the port keeps lookups with one identifier apart.
+#[test]
+fn a_port_that_has_asked_one_vip_does_not_ask_another_while_there_are_others_though_its_owner_has_died() {
+    let config = two_dns_vips(16);
+    let ports = |tier: &mut Tier, vip| {
+        tier.wait(SECOND * 40);
+        tier.expire();
+        BTreeSet::from_iter((0..2000).map(|n| tier.maps(&udp(nth_of_many(TENANT, n), vip))))
+    };
+    let mut owner = Tier::new(&config);
+    let old = ports(&mut owner, DNS);
+    for mut tier in [owner, Tier::nth_successor(1, &config)] {
+        assert_eq!(ports(&mut tier, OTHER_DNS).intersection(&old).count(), 0);
+    }
+}
+
+// Known issue: journal/bugs/late-answer-same-id.md
+#[test]
+#[should_panic(expected = "the dead owner's answer passed")]
+fn nor_does_a_successor_pass_one_that_has_the_new_lookups_identifier() {
+    assert_eq!(ask(&mut Tier::new(&two_dns_vips(1)), DNS, 1), Some(HAIRPINNED));
+    let mut successor = Tier::successor(&two_dns_vips(1));
+    successor.wait(SECOND * 9);
+    ask(&mut successor, OTHER_DNS, 1);
+    assert!(!backend_passes(&mut successor, &dns(1, true)), "the dead owner's answer passed");
 }
