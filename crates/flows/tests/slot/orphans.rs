@@ -61,9 +61,7 @@ fn after_a_death_the_client_of_such_a_flow_is_refused_until_its_server_has_been_
 }
 
 /// The server's last packet came in the quarantine, and waited in a switch that was cut off.
-// Known issue: journal/bugs/late-orphan.md
 #[test]
-#[should_panic(expected = "it is still barred")]
 fn a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_packet_has_waited() {
     let config = config(1);
     let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
