@@ -52,7 +52,7 @@ impl Quotas {
         self.parts[1] = self.parts[1].max(part);
     }
 
-    /// Counts an attempt to open a flow, and says whether it may go on. Its packet has been in the tier for `age`.
+    /// Counts an attempt to open a flow, and says whether it may go on. Its packet has been in the tier for `age` at least.
     pub(crate) fn admit(
         &mut self,
         named: &Named,

@@ -148,6 +148,17 @@ fn a_backlog_is_held_to_the_rate_quota_by_when_it_arrived() {
 }
 
 #[test]
+fn the_ticks_of_a_stamp_make_no_fresh_attempt_pass_for_a_backlog() {
+    let (mut tier, mut count) = (Tier::new(&with_rate(200)), 0);
+    for n in 0..20_000 {
+        tier.wait(MILLISECOND);
+        [tier.cx.age, tier.cx.age_excess] = [MILLISECOND * (n % 134); 2];
+        count += u32::from(open(&mut tier, NOISY, syn(nth(TENANT, n), SERVER)).is_ok());
+    }
+    assert!((4190..=4200).contains(&count), "{count}");
+}
+
+#[test]
 fn a_raised_rate_quota_holds_at_once() {
     let mut tier = Tier::new(&with_rate(1));
     tier.cx.quotas.note_part(0.125);
