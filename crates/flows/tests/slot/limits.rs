@@ -54,12 +54,29 @@ fn flows_that_are_kept_for_a_dead_switch_count_against_no_quota_limit_or_plan() 
         }
     }
     // The switch wakes with a packet for one. The rest then end, and are not counted out a second time.
+    tier.cx.age = tier.cx.lag - SECOND * 30;
     tier.balances(&udp(nth(CLIENT, 0), VIP));
+    tier.cx.age = Duration::ZERO;
     (tier.cx.lag, tier.cx.silent_switches) = (Duration::ZERO, None);
     tier.expire();
     assert_eq!([tier.slots[0].live_flows(), tier.slots[0].flows()], [201; 2]);
     assert_eq!(open(&mut tier, NOISY, udp(TENANT, SERVER)), Err(Discard::PortQuota));
     tier.answers(Outside, &udp(CLIENT, VIP), Discard::VipFull);
+}
+
+#[test]
+fn a_packet_that_comes_after_such_a_flows_timeout_revives_it_only_within_the_limit() {
+    let mut tier =
+        Tier::new(&with_tenants(limited(1, 100), Tenant { max_ports: Some(100), ..Tenant::default() }));
+    let passing = |tier: &mut Tier, numbers: std::ops::Range<u32>| {
+        let translated = opened(tier, NOISY, numbers.clone().map(|n| udp(nth(TENANT, n), SERVER)));
+        [translated, balanced(tier, numbers.map(|n| udp(nth(CLIENT, n), VIP)))]
+    };
+    assert_eq!(passing(&mut tier, 0..100), [100; 2]);
+    wait_beside_a_dead_switch(&mut tier, SECOND * 122);
+    assert_eq!(passing(&mut tier, 100..170), [70; 2]);
+    assert_eq!(passing(&mut tier, 0..100), [30; 2]);
+    assert_eq!([tier.slots[0].live_flows(), tier.slots[0].flows()], [200, 340]);
 }
 
 #[test]
