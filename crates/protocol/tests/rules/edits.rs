@@ -217,3 +217,18 @@ fn a_drain_does_not_end_early_under_a_leader_that_started_with_a_fast_clock() {
     (0..5).for_each(|_| bench.commit());
     assert!(!bench.has_ended(2), "a drain of half an hour ended at once");
 }
+
+#[test]
+fn the_removal_of_a_vip_does_not_make_the_table_forget_one_that_a_node_lacks() {
+    // It adds one for each backend, and one for the VIP.
+    for (listed, is_refused) in [(4093, false), (4094, true)] {
+        let mut tier = Tier::new(SETTINGS);
+        tier.log(Record::Finalized { format: 8 });
+        let earlier = Removal::PublicPort(backend(9));
+        tier.cluster.table.apply(&ferry_wire::table::Change::Removed(vec![earlier; listed]));
+        let mut bench = Bench::new(tier);
+        assert_eq!(is_refusal(&bench.ask(remove(&[], "early"))), is_refused);
+        bench.spread_to(&SWITCHES, &[A, B, C]);
+        assert!(!is_refusal(&bench.ask(remove(&[], "late"))) && bench.has_ended(2));
+    }
+}

@@ -8,8 +8,8 @@ use ferry_wire::config_change::refuse_harms;
 use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::Record;
 
-use super::configure;
 use super::context::LeaderContext;
+use super::{configure, rollout};
 
 /// The records of a change and the differences that they make, or else why it is refused.
 type Decision = Result<(Vec<Record>, Vec<String>), String>;
@@ -72,7 +72,13 @@ pub fn remove(
         records.retain(|record| !matches!(record, Record::Revised(_)));
         records
     } else {
-        vec![Record::VipRemoved(removal)]
+        let record = Record::VipRemoved(removal);
+        rollout::check_next_table(context.now, cluster, context.detector, || {
+            let mut next = cluster.clone();
+            next.apply(&record, context.unix_us);
+            next.table
+        })?;
+        vec![record]
     };
     records.extend((new.vips != old.vips).then(|| configure::revised(context, old, &new, terms)));
     Ok((records, new.differences(old)))
