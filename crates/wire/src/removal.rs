@@ -74,7 +74,7 @@ pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
 }
 
 /// The same by the rules of a `format`. Each node works this out for itself, so all builds that speak it must agree.
-pub(crate) fn between_in(format: u8, old: &Config, new: &Config) -> Vec<Removal> {
+pub fn between_in(format: u8, old: &Config, new: &Config) -> Vec<Removal> {
     let was_gone: BTreeSet<_> = gone(old).collect();
     let backends = gone(new).filter(|it| !was_gone.contains(it));
     let mut removals: Vec<_> =

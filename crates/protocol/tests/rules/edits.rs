@@ -9,6 +9,7 @@ use ferry_wire::log::Record;
 use ferry_wire::removal::Removal;
 use ferry_wire::tenant::TenantEdit;
 
+use crate::gateways::with_gateways;
 use crate::tier::*;
 use crate::upkeep::Bench;
 
@@ -231,4 +232,15 @@ fn the_removal_of_a_vip_does_not_make_the_table_forget_one_that_a_node_lacks() {
         bench.spread_to(&SWITCHES, &[A, B, C]);
         assert!(!is_refusal(&bench.ask(remove(&[], "late"))) && bench.has_ended(2));
     }
+}
+
+#[test]
+fn in_format_7_a_route_cannot_lose_hosts_and_migrate_at_once_since_the_others_flows_would_end_unannounced() {
+    let mut tier = Tier::new("");
+    tier.log(Record::Finalized { format: 7 });
+    tier.cluster.apply(&Record::Configured { config: with_gateways(&[("10.0.0.0/16", 1, 1)], "").into() }, 0);
+    tier.cluster.apply(&Record::Spread, 0);
+    let config = with_gateways(&[("10.0.0.0/16", 3, 1), ("10.0.7.0/24", 2, 2)], "").into();
+    let answer = Bench::new(tier).ask(Request::Configure { config, terms: ChangeTerms::forced(), key: None });
+    assert!(format!("{answer:?}").contains("make that two changes"), "{answer:?}");
 }
