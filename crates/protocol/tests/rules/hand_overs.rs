@@ -498,9 +498,7 @@ fn a_switch_that_has_stalled_joins_no_fragments_that_came_a_second_apart() {
     }
 }
 
-// Known issue: journal/bugs/own-route-remembered.md
 #[test]
-#[should_panic(expected = "the tenant's own flow is dropped")]
 fn a_tenant_may_merge_its_own_routes_after_one_host_has_gone_to_another() {
     let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));
     let both = bare.clone() + &tenant("one", 5001, &format!("{wide} }}, {{ {}", via("10.0.0.0/24", OLD)));
@@ -510,4 +508,16 @@ fn a_tenant_may_merge_its_own_routes_after_one_host_has_gone_to_another() {
     let port = bench.open(OLD, 5001, HOST).unwrap();
     bench.change(&(bare + &tenant("one", 5001, &wide) + &other), &EVERYONE);
     assert_eq!(bench.open(OLD, 5001, HOST), Some(port), "the tenant's own flow is dropped");
+}
+
+#[test]
+fn a_range_that_comes_back_to_a_tenants_wider_route_may_send_from_its_old_mac() {
+    let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));
+    let mut bench = Bench::new(
+        &(bare.clone() + &tenant("one", 5001, &format!("{wide} }}, {{ {}", via("10.0.0.0/24", OLD)))),
+    );
+    let merged = bare + &tenant("one", 5001, &wide);
+    bench.change(&(merged.clone() + &tenant("two", 5001, &via("10.0.0.0/24", 3))), &EVERYONE);
+    bench.change(&merged, &EVERYONE);
+    assert!(bench.open(OLD, 5001, HOST).is_some(), "the tenant's own flow is dropped");
 }

@@ -5,7 +5,7 @@
 
 use std::net::IpAddr;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -13,43 +13,49 @@ use crate::prefix_table::PrefixTables;
 use crate::removal::Removal;
 use crate::removal::hand_over::HandOver;
 use crate::routes::Routes;
-use crate::{Config, Network};
+use crate::{Config, Network, TenantId};
 
 /// Beyond this many the oldest are forgotten, so that the table fits a frame.
 pub const MAX_REMOVED_ROUTES: usize = 4096;
 
-/// A VNI, a prefix, and the MAC address that the route led to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct RemovedRoute(pub u32, pub IpNet, pub [u8; 6]);
+/// A VNI, a prefix, the MAC address that the route led to, and its tenant if that has a name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct RemovedRoute(pub u32, pub IpNet, pub [u8; 6], #[serde(default)] pub Option<TenantId>);
 
-/// Adds to `all` the routes of `old` whose hosts these removals take away.
-pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, removals: &[Removal]) {
+/// Adds to `all` the routes of `old` whose hosts these removals take away. Of one that `new` still has, it adds only those hosts.
+pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, removals: &[Removal]) {
     let mut lost = PrefixTables::default();
     for hand_over in removals.iter().filter_map(HandOver::of) {
         if let HandOver::Hosts { network, prefix } = hand_over {
             lost.set(network, prefix, Some(()));
         }
     }
-    let unnamed = old
-        .edge
+    let kept = HashSet::from_iter(routes(new, &lost));
+    for entry @ (Network(network), route @ RemovedRoute(vni, prefix, mac, tenant)) in routes(old, &lost) {
+        let Some(lost) = lost.trie(network) else { continue };
+        let mut parts = lost.children(&prefix).map(|(part, _)| RemovedRoute(vni, part, mac, tenant));
+        // A narrower route that stays may hide part of the range.
+        if lost.get_lpm(&prefix).is_some() || !kept.contains(&entry) && parts.next().is_some() {
+            all.push(route);
+        } else {
+            all.extend(parts);
+        }
+    }
+    all.drain(..all.len().saturating_sub(MAX_REMOVED_ROUTES));
+}
+
+/// Those of `edge.routes`, and those of the named tenants that have `lost` hosts.
+fn routes(config: &Config, lost: &PrefixTables<()>) -> impl Iterator<Item = (Network, RemovedRoute)> {
+    let edge = &config.edge;
+    let unnamed = edge
         .routes
         .iter()
-        .map(|it| (it.side.into(), RemovedRoute(old.edge.vni(it.side), it.prefix, it.mac)));
-    let losers = old.tenants.iter().filter(|it| lost.has_table(Network::from(it.id).0));
-    let named = losers.flat_map(|named| {
-        named
-            .tenant
-            .routes
-            .iter()
-            .map(|it| (named.id.into(), RemovedRoute(named.tenant.vni, it.prefix, it.mac)))
-    });
-    // A narrower route that stays may hide part of the range.
-    let is_lost = |&(Network(network), RemovedRoute(_, prefix, _)): &(Network, _)| {
-        lost.trie(network)
-            .is_some_and(|it| it.get_lpm(&prefix).is_some() || it.children(&prefix).next().is_some())
-    };
-    all.extend(unnamed.chain(named).filter(is_lost).map(|(_, route)| route));
-    all.drain(..all.len().saturating_sub(MAX_REMOVED_ROUTES));
+        .map(|it| (it.side.into(), RemovedRoute(edge.vni(it.side), it.prefix, it.mac, None)));
+    let losers = config.tenants.iter().filter(|it| lost.has_table(Network::from(it.id).0));
+    unnamed.chain(losers.flat_map(|named| {
+        let routes = named.tenant.routes.iter();
+        routes.map(|it| (named.id.into(), RemovedRoute(named.tenant.vni, it.prefix, it.mac, Some(named.id))))
+    }))
 }
 
 /// The same, in the shape in which a frame is looked up.
@@ -57,14 +63,15 @@ pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, removals: &[Re
 pub struct RemovedRoutes {
     /// For each VNI and MAC address, the number of its table.
     tables: HashMap<(u32, [u8; 6]), u32>,
-    prefixes: PrefixTables<()>,
+    prefixes: PrefixTables<Option<Network>>,
 }
 
 impl RemovedRoutes {
     pub fn new(routes: &[RemovedRoute]) -> Self {
         let mut all = Self::default();
-        for (number, &RemovedRoute(vni, prefix, mac)) in (0..).zip(routes) {
-            all.prefixes.set(*all.tables.entry((vni, mac)).or_insert(number), prefix, Some(()));
+        for (number, &RemovedRoute(vni, prefix, mac, tenant)) in (0..).zip(routes) {
+            let table = *all.tables.entry((vni, mac)).or_insert(number);
+            all.prefixes.set(table, prefix, Some(tenant.map(Network::from)));
         }
         all
     }
@@ -76,6 +83,7 @@ impl RemovedRoutes {
 
     /// Whether a frame is from a removed route's host, which only a wider route to another MAC address now covers. A route
     /// for the range itself says that its next hop speaks for the new holder, whatever address its frames have.
+    /// And if the wider route is the same named tenant's, the host passes for nobody else.
     #[inline]
     pub fn has_sent(
         &self,
@@ -88,8 +96,8 @@ impl RemovedRoutes {
             return false;
         };
         let both = self.prefixes.longest(table, host).zip(routes.longest(vni, host));
-        both.is_some_and(|((removed, ()), (present, target))| {
-            present.prefix_len() < removed.prefix_len() && target.mac != mac
+        both.is_some_and(|((removed, &former), (present, target))| {
+            present.prefix_len() < removed.prefix_len() && target.mac != mac && former != Some(target.network)
         })
     }
 }
