@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
-use ferry_wire::config::{Connectionless, TakenPort};
+use ferry_wire::config::{Connectionless, TakenPorts};
 use ferry_wire::config_change::{STALE, refuse_harms};
 use ferry_wire::format::Upgrade;
 use ferry_wire::selector::Selector;
@@ -183,19 +183,27 @@ impl Client {
         })
     }
 
-    /// Fails if a flow has this port, or may have it in a slot that cannot be searched.
-    pub fn check_unused(&self, port: &TakenPort) -> Result<(), Error> {
-        let wanted = Wanted { address: port.address, remote: None };
-        let found = self.survey(Purpose::Find(wanted), |slots| {
+    /// Fails if a flow has one of these ports, or may have one in a slot that cannot be searched.
+    pub fn check_unused(&self, ports: &TakenPorts) -> Result<(), Error> {
+        let (select, halves) = (ports.selector(), ports.halves());
+        let limit = if halves.is_some() { Survey::MAX_LISTED / 10 } else { Survey::MAX_LISTED };
+        let found = self.survey(Purpose::List(select, limit), |slots| {
             let served = self.slots()?.served();
             let slots = slots.map(|slots| &slots & &served).or(Some(served));
-            self.call(Method::POST, "/v1/flows", Some(&Search { wanted, slots }))
+            self.call(Method::POST, "/v1/flows/list", Some(&Listing { select, limit: Some(limit), slots }))
         })?;
-        let doubt = || format!("vips: not every slot could be searched for a flow that has {}", port.address);
-        let harm = port
-            .harm(found.flows.iter().map(|it| &it.flow))
-            .or_else(|| (!found.unseen.is_empty()).then(doubt));
-        refuse_harms(harm.as_slice()).map_err(Error::Rejected)
+        refuse_harms(ports.harm(found.flows.iter().map(|it| &it.flow)).as_slice())
+            .map_err(Error::Rejected)?;
+        let is_all_described = found.matched == found.flows.len() as u64;
+        match (found.unseen.is_empty(), is_all_described, halves) {
+            (true, true, _) => Ok(()),
+            // The selector also takes the flows of the ports in between, and they are too many to list.
+            (true, false, Some(halves)) => halves.iter().try_for_each(|half| self.check_unused(half)),
+            _ => {
+                refuse_harms(&[format!("vips: not every slot could be searched for a flow that has {ports}")])
+                    .map_err(Error::Rejected)
+            }
+        }
     }
 
     /// Counts the selected flows, and describes up to `limit` of them.

@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use ferry_wire::api::{Killed, Request, Response};
+use ferry_wire::config::TakenPorts;
 use ferry_wire::selector::Selector;
-use ferry_wire::survey::{Answer, Conflict, FoundFlow, Purpose, Query, Sight, Survey};
+use ferry_wire::survey::{Answer, Conflict, FlowState, FoundFlow, Purpose, Query, Sight, Survey};
 use ferry_wire::table::Version;
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Owner, SlotId};
@@ -46,7 +47,7 @@ pub async fn survey(
     purpose: Purpose,
     slots: Option<BTreeSet<SlotId>>,
 ) -> Result<Survey, Failure> {
-    survey_in(&Turn::wait(asker).await, asker, purpose, slots).await
+    survey_in(&Turn::wait(asker).await, asker, purpose, None, slots).await
 }
 
 /// Ends the selected flows, unless a request with this key has been answered. Then it gives that answer again, without the
@@ -70,7 +71,7 @@ pub async fn kill_once(
             false => Survey { matched, unseen: slots, ..Survey::default() },
         });
     }
-    let survey = survey_in(&turn, asker, Purpose::Kill(select), slots.clone()).await?;
+    let survey = survey_in(&turn, asker, Purpose::Kill(select), None, slots.clone()).await?;
     let outcome = Killed { flows: survey.matched, is_complete: survey.unseen.is_empty() };
     ask!(asker, request(Some(outcome)) => Killed).map(|_| survey)
 }
@@ -97,11 +98,12 @@ fn listed(map: &SlotMap, slots: Option<&BTreeSet<SlotId>>) -> Vec<SlotId> {
     (0..map.slots.len() as u32).map(SlotId).filter(|slot| slots.is_none_or(|it| it.contains(slot))).collect()
 }
 
-/// A [`survey`] in a turn that has been taken.
+/// A [`survey`] in a turn that has been taken. It finds `only` the flows that have one of these ports.
 pub async fn survey_in(
     turn: &Turn<'_>,
     asker: &Asker,
     purpose: Purpose,
+    only: Option<&Arc<TakenPorts>>,
     slots: Option<BTreeSet<SlotId>>,
 ) -> Result<Survey, Failure> {
     let before = asker.slot_map().await?;
@@ -111,7 +113,7 @@ pub async fn survey_in(
     }
 
     let claims = gather_claims(asker, &before.workers).await;
-    let mut walks = walk_all(asker, &before, &slots, purpose, turn.deadline).await;
+    let mut walks = walk_all(asker, &before, &slots, purpose, only, turn.deadline).await;
     let after = asker.slot_map().await?;
 
     let silent =
@@ -187,6 +189,7 @@ async fn walk_all(
     map: &SlotMap,
     slots: &[SlotId],
     purpose: Purpose,
+    only: Option<&Arc<TakenPorts>>,
     deadline: Instant,
 ) -> BTreeMap<SlotId, Walked> {
     let mut shares = BTreeMap::<Owner, Vec<SlotId>>::new();
@@ -196,7 +199,7 @@ async fn walk_all(
     // Once a listing has enough, the workers only count.
     let room = Arc::new(AtomicU32::new(purpose.most_flows() as u32));
     let walk_share = |(owner, slots): (Owner, Vec<SlotId>)| {
-        let (asker, room) = (asker.clone(), room.clone());
+        let (asker, room, only) = (asker.clone(), room.clone(), only.cloned());
         async move {
             let (mut walks, mut findings) = (Vec::new(), 0);
             for slot in slots {
@@ -204,7 +207,7 @@ async fn walk_all(
                     Purpose::List(selector, _) => Purpose::List(selector, room.load(Relaxed)),
                     other => other,
                 };
-                let walked = walk(&asker, owner, slot, purpose, deadline).await;
+                let walked = walk(&asker, owner, slot, purpose, only.as_ref(), deadline).await;
                 let found = walked.findings.flows.len();
                 room.fetch_update(Relaxed, Relaxed, |room| Some(room.saturating_sub(found as u32))).ok();
                 findings += found + walked.findings.conflicts.len();
@@ -228,14 +231,23 @@ async fn walk_all(
         .collect()
 }
 
-async fn walk(asker: &Asker, owner: Owner, slot: SlotId, purpose: Purpose, deadline: Instant) -> Walked {
+async fn walk(
+    asker: &Asker,
+    owner: Owner,
+    slot: SlotId,
+    purpose: Purpose,
+    only: Option<&Arc<TakenPorts>>,
+    deadline: Instant,
+) -> Walked {
     let (mut walked, mut next) = (Walked::default(), Some(0));
     while let Some(from) = next
         && Instant::now() < deadline
         && let Some(Answer { sight: Sight::Walked(step), .. }) =
-            query(asker, owner, Query::Walk { slot, from, purpose }).await
+            query(asker, owner, Query::Walk { slot, from, purpose, only: only.cloned() }).await
     {
-        let flows = step.flows.into_iter().map(|flow| FoundFlow { owner, slot, flow });
+        let is_wanted =
+            |it: &FlowState| only.is_none_or(|ports| ports.used_by(&it.ends, it.balanced).is_some());
+        let flows = step.flows.into_iter().filter(is_wanted).map(|flow| FoundFlow { owner, slot, flow });
         walked.findings.add_findings(purpose, flows, step.conflicts);
         walked.findings.matched += u64::from(step.matched);
         walked.records += u64::from(step.records);

@@ -11,11 +11,10 @@ use serde::{Deserialize, Serialize};
 
 use super::service_ports::MAX_RETIRED_PORTS;
 use super::{ServicePort, VipProtocol};
+use crate::Config;
 use crate::format::FIRST_TAGGED;
 use crate::removal::Removal;
 use crate::table::RoutingTable;
-use crate::tenant::DEFAULT_NAME;
-use crate::{Config, TenantId};
 
 /// A port, its protocols, and the VIP from which it drains, unless its flows there have been ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -40,11 +39,10 @@ impl RoutingTable {
 
     /// Those that have UDP, by their tenants' names, since another tier numbers its tenants differently.
     pub(crate) fn named_udp_ports(&self) -> impl Iterator<Item = (Option<String>, SocketAddr)> {
-        let named = self.config.tenants.iter().map(|it| (it.id, it.name.to_string()));
-        let names: BTreeMap<_, _> = named.chain([(TenantId::DEFAULT, DEFAULT_NAME.into())]).collect();
+        let names = self.config.tenant_names();
         self.steered_ports().filter(|it| it.1 != VipProtocol::Tcp).filter_map(
             move |(ServicePort(tenant, port), ..)| match tenant {
-                Some(id) => Some((Some(names.get(&id)?.clone()), port)),
+                Some(id) => Some((Some(names.get(&id)?.to_string()), port)),
                 None => Some((None, port)),
             },
         )

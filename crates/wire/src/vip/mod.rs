@@ -21,7 +21,7 @@ pub use self::edit::{Patch, VipEdit, VipRemoval, apply_patch};
 pub use self::former_ports::{FormerPort, PortRole};
 pub use self::name::VipName;
 pub use self::service_ports::{FIRST_EPHEMERAL_PORT, ServicePort};
-pub use self::taken_ports::TakenPort;
+pub use self::taken_ports::TakenPorts;
 pub use self::watch::{BackendStatus, CheckOrder, CheckResult, VipNews, VipStatus};
 use crate::Config;
 use crate::format::is_default;

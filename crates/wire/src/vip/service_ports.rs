@@ -4,7 +4,7 @@
 //! packet's source alone. On `edge.backends_vni` every port below [`FIRST_EPHEMERAL_PORT`] answers for a VIP, so ordinary
 //! backends can come and go without the switches' knowledge. Any other port must be listed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,11 @@ impl Config {
             Some(DEFAULT_NAME) => Some(Some(TenantId::DEFAULT)),
             Some(name) => self.tenants.get(name).map(|named| Some(named.id)),
         }
+    }
+
+    pub(super) fn tenant_names(&self) -> BTreeMap<TenantId, &str> {
+        let named = self.tenants.iter().map(|it| (it.id, it.name.as_str()));
+        named.chain([(TenantId::DEFAULT, DEFAULT_NAME)]).collect()
     }
 
     /// Those of the backends that are not gone, and of their health checks, with the protocols in which they answer.
