@@ -196,9 +196,7 @@ fn many_former_backends_can_call_one_server_from_their_old_port() {
     assert_eq!(refused(5060), 0, "former backends found no port");
 }
 
-// Known issue: journal/bugs/readded-keeps-nat.md
 #[test]
-#[should_panic(expected = "the translated flow was not ended")]
 fn a_forward_that_is_added_again_ends_the_translated_flows_from_its_port() {
     let [forward, gone, without] = removal_of_a_forward();
     let history = [&forward, &gone, &without, &forward];

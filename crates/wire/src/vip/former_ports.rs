@@ -16,6 +16,8 @@ use crate::format::FIRST_TAGGED;
 use crate::removal::Removal;
 use crate::table::RoutingTable;
 
+const SINGLE_PROTOCOLS: [VipProtocol; 2] = [VipProtocol::Tcp, VipProtocol::Udp];
+
 /// A port, its protocols, and the VIP from which it drains, unless its flows there have been ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct FormerPort(pub ServicePort, pub VipProtocol, pub Option<SocketAddr>);
@@ -75,34 +77,34 @@ impl RoutingTable {
     }
 
     /// Remembers the backends' ports that only the `old` configuration has. Gives a removal for each port that is now steered
-    /// in another way.
+    /// in another way, or that now only answers.
     pub(crate) fn keep_former_ports(&mut self, old: &Config) -> Vec<Removal> {
         if old.vips == self.config.vips {
             return Vec::new();
         }
-        let before = self.protocols_by_port(old);
+        let before = self.roles(old);
         let (was, is) = (old.backend_ports(), self.config.backend_ports());
         let left = was.difference(&is).map(|&(port, vip)| FormerPort(port, vip.protocol, Some(vip.address)));
         self.former_ports.extend(left);
         self.trim_former_ports();
-        let after = self.protocols_by_port(&self.config);
-        let ports: BTreeSet<_> = before.keys().chain(after.keys()).collect();
+        let after = self.roles(&self.config);
+        let ports: BTreeSet<_> = before.keys().chain(after.keys()).map(|(port, _)| port).collect();
         let removal = |&port: &ServicePort| {
-            let has = |ports: &BTreeMap<_, VipProtocol>, one| {
-                ports.get(&port).is_some_and(|&it| it.union(one) == it)
-            };
-            let changed = [VipProtocol::Tcp, VipProtocol::Udp]
-                .into_iter()
-                .filter(|&it| has(&before, it) != has(&after, it));
+            let changed = SINGLE_PROTOCOLS.into_iter().filter(|&one| {
+                let [was, is] = [&before, &after].map(|roles| roles.get(&(port, one)));
+                was.is_some() != is.is_some() || was != is && is == Some(&PortRole::Listed)
+            });
             Some(Removal::SourcePort(port, changed.reduce(VipProtocol::union)?))
         };
         ports.into_iter().filter_map(removal).collect()
     }
 
-    fn protocols_by_port(&self, config: &Config) -> BTreeMap<ServicePort, VipProtocol> {
+    fn roles(&self, config: &Config) -> BTreeMap<(ServicePort, VipProtocol), PortRole> {
         let mut ports = BTreeMap::new();
-        for (port, protocol, _) in self.steered_ports_under(config) {
-            ports.entry(port).and_modify(|it| *it = protocol.union(*it)).or_insert(protocol);
+        for (port, protocol, role) in self.steered_ports_under(config) {
+            for one in SINGLE_PROTOCOLS.into_iter().filter(|&one| protocol.union(one) == protocol) {
+                ports.entry((port, one)).and_modify(|it| *it = role.max(*it)).or_insert(role);
+            }
         }
         ports
     }
