@@ -126,8 +126,8 @@ pub(crate) fn reused_vips(old: &Config, retired: &[SocketAddr], new: &Config) ->
         .collect()
 }
 
-/// A VIP may still have flows of a protocol that it no longer takes. Those end with it, unless another VIP has that protocol.
-pub fn ended_protocols(config: &Config, vip: VipId) -> VipProtocol {
+/// The protocols in which a VIP may have flows, as far as the configuration shows: all that no other VIP takes at its address.
+pub fn unclaimed_protocols(config: &Config, vip: VipId) -> VipProtocol {
     let has_twin = config.vips.iter().any(|it| it.address == vip.address && it.protocol != vip.protocol);
     if has_twin { vip.protocol } else { VipProtocol::Both }
 }
@@ -135,7 +135,7 @@ pub fn ended_protocols(config: &Config, vip: VipId) -> VipProtocol {
 fn gone(config: &Config) -> impl Iterator<Item = (SocketAddr, SocketAddr, VipProtocol)> {
     config.vips.iter().flat_map(|vip| {
         let gone = vip.backends.iter().filter(|it| it.state == BackendState::Gone);
-        gone.map(|backend| (vip.address, backend.address, ended_protocols(config, vip.id())))
+        gone.map(|backend| (vip.address, backend.address, unclaimed_protocols(config, vip.id())))
     })
 }
 

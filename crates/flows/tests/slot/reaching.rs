@@ -7,7 +7,7 @@ use ferry_flows::{Discard, Policy, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::{Backend, Vip, VipProtocol};
-use ferry_wire::removal::{Removal, ended_protocols};
+use ferry_wire::removal::Removal;
 use ferry_wire::table::Change;
 
 use crate::moving::moved;
@@ -211,9 +211,7 @@ fn a_forward_that_is_added_again_ends_the_translated_flows_from_its_port() {
     assert_eq!(flows_left(0), 0, "the translated flow was not ended");
 }
 
-// Known issue: journal/bugs/twin-ends-drain.md
 #[test]
-#[should_panic(expected = "the draining flow was ended")]
 fn removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address() {
     let [same, other] = [80, 81].map(|port| end([192, 0, 2, 3], port));
     let flows_left = |address: SocketAddrV4| {
@@ -224,7 +222,9 @@ fn removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address() {
         draining.vips.push(twin.clone());
         let mut tier = Tier::new(&before);
         tier.forwards(Outside, &udp(CLIENT, same), Tenants);
-        remove(&mut tier, &[&before, &draining, &config(16)], address, ended_protocols(&draining, twin.id()));
+        let ended =
+            table_after(ferry_wire::VERSION, &[&before, &draining]).ended_protocols(&draining, twin.id());
+        remove(&mut tier, &[&before, &draining, &config(16)], address, ended);
         flows_after_removals(tier)
     };
     assert_eq!(flows_left(other), 1);

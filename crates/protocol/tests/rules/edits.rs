@@ -244,3 +244,29 @@ fn in_format_7_a_route_cannot_lose_hosts_and_migrate_at_once_since_the_others_fl
     let answer = Bench::new(tier).ask(Request::Configure { config, terms: ChangeTerms::forced(), key: None });
     assert!(format!("{answer:?}").contains("make that two changes"), "{answer:?}");
 }
+
+#[test]
+fn a_tcp_vip_takes_the_udp_flows_at_its_address_with_it_only_if_they_were_its_own() {
+    let of = |protocol: &str| format!("{SETTINGS}\nprotocol = '{protocol}'\n");
+    let twins = of("tcp") + &of("udp")[SETTINGS.find("[[vips]]").unwrap()..];
+    for (before, were_its_own) in [(twins, false), (of("both"), true), (of("udp"), true)] {
+        for backends in [&[][..], &[backend(2)]] {
+            let mut tier = Tier::new(SETTINGS);
+            tier.log(Record::Finalized { format: 8 });
+            for lines in [&before, &of("tcp")] {
+                tier.log(Record::Configured { config: config(lines).without_tenants().into() });
+            }
+            let mut bench = Bench::new(tier);
+            assert!(!is_refusal(&bench.ask(remove(backends, "remove"))));
+            let [tcp, udp] = [VipProtocol::Tcp, VipProtocol::Udp].map(|one| {
+                bench.cluster().table.removals.iter().any(|&(_, removal)| match removal {
+                    Removal::Vip { protocol, .. } | Removal::Backend { protocol, .. } => {
+                        protocol.union(one) == protocol
+                    }
+                    _ => false,
+                })
+            });
+            assert_eq!([tcp, udp], [true, were_its_own], "{before}");
+        }
+    }
+}

@@ -9,6 +9,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+use super::former_protocols::lone_vips;
 use super::service_ports::MAX_RETIRED_PORTS;
 use super::{ServicePort, VipProtocol};
 use crate::Config;
@@ -144,5 +145,6 @@ impl RoutingTable {
             self.config.backend_ports().into_iter().filter(|(_, vip)| vip.protocol != VipProtocol::Both);
         let ports = narrow.map(|(port, vip)| FormerPort(port, VipProtocol::Both, Some(vip.address)));
         self.former_ports.extend(ports.take(MAX_RETIRED_PORTS));
+        self.narrowed_vips = lone_vips(&self.config).collect();
     }
 }

@@ -2,6 +2,7 @@
 
 mod edit;
 mod former_ports;
+mod former_protocols;
 mod name;
 mod service_ports;
 mod taken_ports;

@@ -34,7 +34,7 @@ pub fn edit(
 /// Unless `all`, the name must fit no more than one VIP, and exactly one if `backends` are given.
 pub fn remove(
     context: &LeaderContext,
-    name: VipName,
+    mut name: VipName,
     backends: &[SocketAddr],
     all: bool,
     author: Option<String>,
@@ -44,11 +44,13 @@ pub fn remove(
     if !all {
         let listed = old.vips.iter().map(Vip::id);
         let found = if backends.is_empty() { name.find(listed) } else { name.position(listed).map(Some) };
-        found.map_err(|error| error.to_string())?;
+        if let Some(position) = found.map_err(|error| error.to_string())? {
+            name.protocol = Some(old.vips[position].protocol);
+        }
     }
     let may_have_flows = table.retired_vips.contains(&name.address)
         || old.vips.iter().chain(&table.config.vips).any(|vip| vip.address == name.address);
-    let Some(removal) = VipRemoval::new(old, name, backends.into()).filter(|_| may_have_flows) else {
+    let Some(removal) = VipRemoval::new(table, old, name, backends.into()).filter(|_| may_have_flows) else {
         return Ok(Default::default());
     };
     let must_wait = || {
