@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use super::{Vip, VipId, VipProtocol};
+use super::{BackendId, Vip, VipId, VipProtocol};
 use crate::Config;
 use crate::format::FIRST_TAGGED;
 use crate::removal::{Removal, unclaimed_protocols};
@@ -46,6 +46,17 @@ impl RoutingTable {
         let had_both =
             self.format == FIRST_TAGGED || self.narrowed_after(&self.config, wanted).contains(&vip);
         if had_both { unclaimed_protocols(wanted, vip) } else { vip.protocol }
+    }
+
+    /// A backend that was down under `old` stays so when its VIP gets other protocols.
+    pub(crate) fn keep_verdicts(&mut self, old: &Config) {
+        for (was, is) in successions(old, &self.config) {
+            for backend in is.backends.iter().map(|it| is.id_of(it)) {
+                if self.unhealthy.contains(&BackendId { vip: was.id(), ..backend }) {
+                    self.unhealthy.insert(backend);
+                }
+            }
+        }
     }
 
     fn narrowed_after(&self, old: &Config, new: &Config) -> BTreeSet<VipId> {
