@@ -1,7 +1,7 @@
 //! Takes out of a restored configuration what is no longer its holders'. Each step gives a line for all that it takes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use ipnet::IpNet;
 use prefix_trie::joint::JointPrefixMap;
@@ -51,7 +51,28 @@ impl Config {
                 ));
             }
         }
+        lines.extend(self.drain_reused_backends(&ours, latest));
         lines.extend(self.cut_routes(&holes(&ours, latest)));
+        lines
+    }
+
+    /// A host has changed hands if it has ceased to serve its VIP, and has begun to serve one at another address or port.
+    fn drain_reused_backends(&mut self, ours: &Holdings, latest: &Holdings) -> Vec<String> {
+        let ([before, after], mut lines) = ([ours, latest].map(vips_by_host), Vec::new());
+        for vip in &mut self.vips {
+            let id = vip.id();
+            for backend in vip.backends.iter_mut().filter(|it| it.takes_new_connections()) {
+                let host = (vip.tenant.clone(), backend.address.ip());
+                let (Some(was), Some(is)) = (before.get(&host), after.get(&host)) else { continue };
+                if let Some(next) = is.difference(was).next().filter(|_| !is.contains(&id.address)) {
+                    backend.state = BackendState::Draining;
+                    lines.push(format!(
+                        "withheld: {} drains from {id}, since its host has gone to {next}",
+                        backend.address
+                    ));
+                }
+            }
+        }
         lines
     }
 
@@ -139,6 +160,18 @@ impl Config {
         config.tenants.apply(&changes);
         config
     }
+}
+
+/// The VIPs from which each tenant's hosts take new connections.
+fn vips_by_host(holdings: &Holdings) -> BTreeMap<(Option<String>, IpAddr), BTreeSet<SocketAddr>> {
+    let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
+    for (resource, holder) in holdings {
+        let Resource::Service(vip) = resource else { continue };
+        for backend in &holder.backends {
+            hosts.entry((holder.tenant.clone(), backend.address.ip())).or_default().insert(vip.address);
+        }
+    }
+    hosts
 }
 
 fn routes_by_vni(holdings: &Holdings) -> BTreeMap<u32, JointPrefixMap<IpNet, &Holder>> {

@@ -183,9 +183,7 @@ fn a_vip_of_which_one_protocol_has_gone_to_another_tenant_takes_no_new_connectio
     assert!(!restore(&backup, &lost).table.config.vips[0].backends[0].takes_new_connections());
 }
 
-// Known issue: journal/bugs/reused-backend.md
 #[test]
-#[should_panic(expected = "it leads to the other VIP's host")]
 fn a_backend_that_has_gone_to_another_vip_does_not_come_back() {
     let backup = founded(&VIP.replace("}]", "}, { address = '172.16.0.3:80' }]"));
     let other = VIP.replace("100.1", "100.2").replace("16.0.2", "16.0.3");
@@ -329,4 +327,20 @@ fn in_any_history_of_changes_backups_and_restores_a_host_comes_back_only_to_its_
         }
     }
     assert!(withheld > 1000 && returned > 1000, "{withheld}, {returned}");
+}
+
+#[test]
+fn a_backend_is_withheld_by_every_restore_but_only_if_it_has_both_left_its_vip_and_joined_another() {
+    let both = VIP.replace("}]", "}, { address = '172.16.0.3:80' }]");
+    let other = VIP.replace("100.1", "100.2").replace("16.0.2", "16.0.3");
+    for (first, second, serving) in [(VIP, &*other, 1), (&*both, &*other, 2), (VIP, "", 2)] {
+        let (backup, mut lost) = (founded(&both), founded(&both));
+        edit(&mut lost, |it| it.vips = config(&format!("{first}\n{second}")).vips);
+        let once = restore(&backup, &lost);
+        assert_eq!(told(&once).contains("172.16.0.3:80 drains"), serving == 1);
+        for restored in [&restore(&backup, &once), &once] {
+            let backends = restored.table.config.vips[0].backends.iter();
+            assert_eq!(backends.filter(|it| it.takes_new_connections()).count(), serving);
+        }
+    }
 }
