@@ -1,5 +1,5 @@
-//! The leader's part in watching the VIPs: it hands out health checks and judges their results, ends drains at their
-//! deadlines, and adds up the workers' counts.
+//! The leader's part in watching the VIPs: it hands out health checks and judges their results,
+//! and adds up the workers' counts.
 //!
 //! Each backend is checked once in `timing.health_interval`, each time by the next instance. So a backend's load does not grow
 //! with the tier, and one instance that cannot reach it does not take it out for all.
@@ -9,19 +9,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::{Duration, UNIX_EPOCH};
 
-use ferry_wire::api::ChangeTerms;
 use ferry_wire::config::{
-    Backend, BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipProtocol, VipStatus,
+    BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipProtocol, VipStatus,
 };
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{NodeId, Time, WorkerId};
 
-use super::configure;
-use super::context::LeaderContext;
+use super::drains::Drains;
 use super::held_ports::HeldPorts;
 use crate::coordinator::state::ClusterState;
 
@@ -32,11 +29,11 @@ const SUCCESSES: u8 = 2;
 const ORDINARY_LOSS: f32 = 0.01;
 /// One check's answer may be reported before the last one's timeout, but never before that of the one before.
 const MOST_MOVED_ANSWERS: u8 = 2;
-const DEADLINES_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct VipWatch {
     pub held_ports: HeldPorts,
+    pub drains: Drains,
     backends: BTreeMap<BackendId, Seen>,
     refused: BTreeMap<VipId, u64>,
     /// The configuration to whose VIPs and backends those were last cut down.
@@ -44,7 +41,6 @@ pub struct VipWatch {
     rounds: usize,
     round_at: Time,
     has_new_verdicts: bool,
-    deadlines_at: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -155,28 +151,6 @@ impl VipWatch {
         }
     }
 
-    /// The change of configuration that makes the backends gone whose deadlines have passed, if any have.
-    pub fn end_drains(&mut self, context: &LeaderContext) -> Vec<Record> {
-        if context.now < self.deadlines_at {
-            return Vec::new();
-        }
-        self.deadlines_at = context.now + DEADLINES_EVERY;
-        let now = UNIX_EPOCH + Duration::from_micros(context.unix_us);
-        let is_due = |backend: &Backend| backend.drain_until.is_some_and(|deadline| deadline <= now);
-        if !context.cluster.config().vips.iter().flat_map(|vip| &vip.backends).any(is_due) {
-            return Vec::new();
-        }
-        let mut config = context.cluster.config().clone();
-        config
-            .vips
-            .iter_mut()
-            .flat_map(|vip| &mut vip.backends)
-            .filter(|it| is_due(it))
-            .for_each(Backend::make_gone);
-        let terms = ChangeTerms { author: Some("a drain's deadline".into()), ..ChangeTerms::forced() };
-        configure::decide(context, &config, &terms).unwrap_or_default()
-    }
-
     pub fn status(&self, cluster: &ClusterState) -> Vec<VipStatus> {
         let of_backend = |backend: BackendId| {
             let seen = self.backends.get(&backend).copied().unwrap_or_default();
@@ -218,6 +192,7 @@ mod tests {
 
     use super::CheckResult::{AnsweredAfterMove, Passed, Reset, Status, TimedOut, TimedOutAfterMove};
     use super::*;
+    use ferry_wire::config::Backend;
 
     #[test]
     fn it_takes_three_failures_running_to_go_down_and_two_successes_to_come_back() {
