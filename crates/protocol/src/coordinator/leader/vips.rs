@@ -2,7 +2,7 @@
 //! and adds up the workers' counts.
 //!
 //! Each backend is checked once in `timing.health_interval`, each time by the next instance. So a backend's load does not grow
-//! with the tier, and one instance that cannot reach it does not take it out for all.
+//! with the tier, and one instance that cannot reach it neither takes it out for all nor keeps it out.
 //!
 //! A check's answer comes back through whichever switch the router picks. If that one is dead or frozen, the check times out
 //! though the backend is well. So a timeout counts for less the more switches are silent: with one of three, it takes 13.
@@ -48,6 +48,8 @@ struct Seen {
     last_check: Option<CheckResult>,
     /// How many checks in a row have passed, or failed, as the last one did.
     streak: f32,
+    /// How many have passed with nothing in between but a few timeouts, which may be the fault of the instances that checked.
+    passes: u8,
     /// Answers that have reached another worker than the one that asked. Each cancels a timeout that followed a move.
     moved_answers: u8,
     connections: u64,
@@ -73,12 +75,18 @@ impl Seen {
         let is_timeout = matches!(result, CheckResult::TimedOut | CheckResult::TimedOutAfterMove);
         let weight = if is_timeout { undelivering.log(ORDINARY_LOSS).min(1.0) } else { 1.0 };
         self.streak = if goes_on { self.streak + weight } else { weight };
+        if passed(result) {
+            self.passes = self.passes.saturating_add(1);
+        } else if !is_timeout || self.is_down() == Some(true) {
+            self.passes = 0;
+        }
     }
 
     /// None while the latest checks disagree.
     fn is_down(&self) -> Option<bool> {
         let has_failed = self.last_check? != CheckResult::Passed;
-        (self.streak >= f32::from(if has_failed { FAILURES } else { SUCCESSES })).then_some(has_failed)
+        let is_sure = if has_failed { self.streak >= f32::from(FAILURES) } else { self.passes >= SUCCESSES };
+        is_sure.then_some(has_failed)
     }
 }
 
@@ -114,7 +122,7 @@ impl VipWatch {
             self.backends
                 .iter_mut()
                 .filter(|(it, _)| !vips[&it.vip])
-                .for_each(|(_, seen)| seen.last_check = None);
+                .for_each(|(_, seen)| (seen.last_check, seen.passes) = (None, 0));
         }
     }
 
@@ -230,9 +238,7 @@ mod tests {
         one_of_two_instances_cannot_reach_a_backend(false);
     }
 
-    // Known issue: journal/bugs/one-blind-checker.md
     #[test]
-    #[should_panic(expected = "a healthy backend is down")]
     fn nor_does_it_keep_one_out_that_has_recovered() {
         one_of_two_instances_cannot_reach_a_backend(true);
     }
