@@ -14,6 +14,7 @@ A recovered switch took over its predecessor's entry in the table, formats inclu
 A build that lacks the newest format in its entry does not recover, and joins afresh. Any switch or worker that meets a format which it lacks says why, and exits.
 
 The builds of format 7 recover all the same. So a recovered switch also names its formats in its reports, and the leader goes by those. One that names none counts as format 7, and blocks the finalization.
+After the finalization workers do not answer the greeting of such a build, so it cannot recover, and is refused when it asks to join.
 
 ## Cost
 Such a switch needs a leader. A switch of format 7 that has recovered and has never reached the leader since is not noticed, and must be restarted with the new build.
