@@ -285,9 +285,7 @@ fn samples_with_reused_ports_and_with_silent_switches_pass_with_real_lookups_too
     }
 }
 
-// Known issue: journal/bugs/dns-socket-remapped.md
 #[test]
-#[should_panic(expected = "a DNS socket was remapped")]
 fn the_seed_in_which_a_socket_makes_real_lookups_across_a_failover_passes() {
     if let Err(violation) = run_sending(Class::Query, 10300000000000000063, None, Detail::Nothing).verdict {
         assert_breaks_only(&violation, Promise::Stable);
