@@ -2,6 +2,7 @@
 
 mod files;
 mod model;
+mod spool;
 
 use std::fs;
 use std::io::Write;
@@ -477,6 +478,7 @@ fn a_lease_that_lapses_and_is_renewed_leaves_no_gap() {
 fn a_full_queue_keeps_no_worker_waiting_and_the_log_says_what_it_lost() {
     let (queue, entries) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
+    recorder.backlog_entries = 0;
     let notes = |count| {
         (0..count).map(|client| PortNote {
             at: at(0),
@@ -666,9 +668,7 @@ fn a_forwarded_port_is_never_said_to_be_nobodys_and_its_hosts_are_named() {
     assert_eq!([3200, 8000].map(|at| ask(&dir, at)), [(); 2].map(|()| (vec![(1, None)], false)));
 }
 
-// Known issue: journal/bugs/nat-log-tail.md
 #[test]
-#[should_panic(expected = "flows are missing")]
 fn no_flow_is_missing_from_the_log_of_a_slow_disk() {
     let (queue, _unread) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
