@@ -125,6 +125,7 @@ impl Server {
     pub fn spawn(self, listener: std::net::TcpListener) -> Result<()> {
         let runtime = crate::one_thread_runtime()?;
         listener.set_nonblocking(true)?;
+        crate::sys::defer_accept(&listener, READ_TIMEOUT)?;
         let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
         std::thread::Builder::new()
             .name("api".into())
@@ -155,7 +156,9 @@ impl Server {
 
 async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router, caller: Caller) -> Result<()> {
     stream.set_nodelay(true)?;
-    if timeout(READ_TIMEOUT, page::is_plain_and_local(&stream)).await?? {
+    timeout(READ_TIMEOUT, stream.peek(&mut [0])).await??;
+    caller.note(Standing::Unknown);
+    if page::is_plain_and_local(&stream).await? {
         caller.note(Standing::Other);
         return speak_http(stream, router.layer(from_fn(page::allow_only_the_page))).await;
     }
