@@ -1,7 +1,8 @@
 //! Public ports that are VIPs or port forwards.
 //!
 //! Any number of connections share such a port, and anybody outside can open them. So the log does not list them. It
-//! says where the port led instead. The owner of the port's slot writes that, as it writes all else about the port.
+//! says where the port led instead. Any slot may serve it, and one worker can learn of a change long before another. So
+//! every worker logs each change, and the owner of the port's slot also repeats it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, SocketAddrV4};
@@ -100,13 +101,13 @@ impl Forwards {
         }
     }
 
-    /// What the owner of these slots must log now.
+    /// What a worker with these slots must log now.
     pub(super) fn take_due(&mut self, now: Time, owned: &BTreeSet<SlotId>) -> Vec<Entry> {
         if now >= self.repeat_at && self.due.is_empty() {
             self.repeat_at = now + REPEAT_EVERY;
             self.repeat(owned);
         }
-        let due = std::mem::take(&mut self.due).into_iter().filter(|((slot, _), _)| owned.contains(slot));
+        let due = std::mem::take(&mut self.due).into_iter();
         let entry = |((slot, mapping), new)| {
             let to = self.known.get(&slot)?.get(&mapping)?.clone();
             Some(Entry::Forwarded { slot, new, forward: Forward { mapping, to } })

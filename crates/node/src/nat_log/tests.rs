@@ -675,3 +675,26 @@ fn no_flow_is_missing_from_the_log_of_a_slow_disk() {
     recorder.record(at(1), &[(at(1), leased(9))], [note(1, true); 3].into_iter().flatten(), 1);
     assert_eq!(recorder.troubles.lost.load(Relaxed), 0, "flows are missing");
 }
+
+/// The owner of the port's slot is cut off from the leader, and hears of the forward 400 s after another worker.
+#[test]
+fn nor_is_one_that_another_worker_served_before_its_slots_owner_knew() {
+    let log = |slot, hears_at| {
+        let (queue, entries) = mpsc::sync_channel(1000);
+        let mut recorder = Recorder::new(queue, Arc::default());
+        let serving = Event::Serving { epoch: Epoch(1), slots: vec![slot], inherited: true };
+        recorder.record(at(1), &[(at(1), leased(999)), (at(1), serving)], [].into_iter(), 2);
+        recorder.forwards.replace([(SLOT, Forward { mapping: PORT.parse().unwrap(), to: Vec::new() })]);
+        [hears_at, 900].into_iter().for_each(|now| recorder.record(at(now), &[], [].into_iter(), 2));
+        file(&Vec::from_iter(entries.try_iter().map(|(at, entry)| ((at - Time::ZERO).as_secs(), entry))))
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let is_certain = |at| {
+        let history = History::read(dir.path(), PORT.parse().unwrap(), Some(Duration::ZERO)).unwrap();
+        history.during(Window::instant(second(at))).is_certain()
+    };
+    fs::write(dir.path().join("owner.jsonl"), log(SLOT, 500)).unwrap();
+    assert!(!is_certain(300), "the other worker's file is missing");
+    fs::write(dir.path().join("other.jsonl"), log(SlotId(1), 100)).unwrap();
+    assert_eq!([50, 300].map(is_certain), [true, false]);
+}
