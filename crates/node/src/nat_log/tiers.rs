@@ -1,25 +1,32 @@
 //! Telling the files of several tiers apart. Each tier numbers its slots from 0, so one's lines say nothing of another's ports.
 //!
 //! Tiers that follow each other are read together, since one may have been founded over the other, with its addresses.
+//! A restored tier counts as another, because the original may still run, as it does beside a drill.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
+
+use ferry_wire::Identity;
 
 use super::Gap;
 
 /// What one file shows of where it comes from.
 #[derive(Default)]
 pub(super) struct Origin {
-    pub tiers: BTreeSet<u64>,
+    pub tiers: BTreeSet<Identity>,
     /// The times of its first and last lines.
     pub span: Option<Gap>,
+    /// Likewise, of the lines at which it had slots. A tier's workers join while the one that it replaces still serves.
+    pub serving: Option<Gap>,
+    /// When it first took empty slots that may have had an earlier owner. A new tier's first have had none.
+    pub succeeded_at: Option<SystemTime>,
     pub names_the_port: bool,
 }
 
 pub(super) struct Tiers {
     files: Vec<Origin>,
-    /// When each tier's logs begin and end.
-    spans: BTreeMap<u64, Gap>,
+    /// When each tier is first and last seen to have slots.
+    spans: BTreeMap<Identity, Gap>,
 }
 
 impl Tiers {
@@ -27,16 +34,17 @@ impl Tiers {
         // Before format 8 a file named its tier only when a slot moved. But a worker's next file begins at the very
         // time at which its last one ends.
         let mut in_order: Vec<_> =
-            files.iter_mut().filter_map(|it| Some((it.span?, &mut it.tiers))).collect();
-        in_order.sort_by_key(|&(span, _)| span);
-        let (mut seams, mut spans) = (BTreeMap::<SystemTime, u64>::new(), BTreeMap::new());
+            files.iter_mut().filter_map(|it| Some((it.span?, it.serving, &mut it.tiers))).collect();
+        in_order.sort_by_key(|&(span, ..)| span);
+        let (mut seams, mut spans) = (BTreeMap::<SystemTime, Identity>::new(), BTreeMap::new());
         for index in (0..in_order.len()).chain((0..in_order.len()).rev()) {
-            let (span, tiers) = &mut in_order[index];
+            let (span, serving, tiers) = &mut in_order[index];
             if tiers.is_empty() {
                 tiers.extend(seams.get(&span.from).or(seams.get(&span.until)));
             }
             if let Some(&tier) = tiers.first().filter(|_| tiers.len() == 1) {
                 seams.extend([(span.from, tier), (span.until, tier)]);
+                let Some(span) = serving else { continue };
                 let all = spans.entry(tier).or_insert(*span);
                 *all = Gap { from: all.from.min(span.from), until: all.until.max(span.until) };
             }
@@ -49,6 +57,11 @@ impl Tiers {
         let own: BTreeSet<_> =
             self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers).collect();
         let mut foreign: BTreeSet<_> = own.iter().flat_map(|&&tier| self.beside(tier)).collect();
+        // The port's tier may still run, and its later files not have been copied yet.
+        let end = own.iter().filter_map(|tier| self.spans.get(tier)).map(|span| span.until).max();
+        let later = self.spans.iter().filter(|(_, span)| end.is_some_and(|end| end <= span.from));
+        foreign
+            .extend(later.filter(|(tier, span)| !self.is_successor(tier, span.from)).map(|(&tier, _)| tier));
         foreign.retain(|tier| !own.contains(tier));
         let is_foreign =
             |file: &Origin| !foreign.is_empty() && !file.names_the_port && file.tiers.is_subset(&foreign);
@@ -64,7 +77,13 @@ impl Tiers {
             .collect()
     }
 
-    fn beside(&self, tier: u64) -> impl Iterator<Item = u64> {
+    /// Whether a tier is seen to have replaced another: by how it `began`, or by having taken over a worker.
+    fn is_successor(&self, tier: &Identity, began: SystemTime) -> bool {
+        let mut files = self.files.iter().filter(|file| file.tiers.contains(tier));
+        files.any(|file| file.succeeded_at == Some(began) || file.tiers.len() > 1)
+    }
+
+    fn beside(&self, tier: Identity) -> impl Iterator<Item = Identity> {
         let span = self.spans.get(&tier);
         let overlaps =
             move |other: &Gap| span.is_some_and(|span| span.from < other.until && other.from < span.until);

@@ -118,6 +118,21 @@ fn another_tiers_files_neither_end_a_flow_nor_cover_a_gap() {
     }
 }
 
+#[test]
+fn nor_do_those_of_a_new_tier_that_was_founded_after_the_last_copy() {
+    let (east, west) = (files_of_tier(1, 1, false, &[(10, opened(1))]), files_of_tier(2, 1000, false, &[]));
+    assert_eq!(ask(&[&east[0], &east[1], &west[0], &west[1]], 1500), "1 10.. Unknown, gap 901..1500");
+}
+
+#[test]
+fn nor_do_those_of_a_tier_that_was_restored_beside_its_original() {
+    let (east, identity) =
+        (files_of_tier(1, 1, false, &[(10, opened(1))]), Identity { history: 9, ..Identity::at_founding(1) });
+    let took = Entry::Took { identity, epoch: Epoch(5), slots: vec![SLOT], inherited: true };
+    let drill = file(&[(50, took), (900, Entry::Alive)]);
+    assert_eq!(ask(&[&east[0], &east[1], &drill], 500), "1 10.. Unknown");
+}
+
 /// Not even root can read a folder whose path is too long.
 #[test]
 fn a_folder_that_cannot_be_read_does_not_hide_the_others() {
