@@ -9,6 +9,8 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_wire::Network;
+
 use super::Slot;
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
@@ -31,12 +33,16 @@ const SHARED: [u8; 2] = [0x8C, 0x8D];
 struct Pair<'a> {
     client: SocketAddr,
     backend: SocketAddr,
+    network: Network,
     policy: &'a Policy,
 }
 
 impl Pair<'_> {
     fn digests(self, purposes: [u8; 2]) -> [u64; 2] {
-        purposes.map(|purpose| self.policy.hasher.digest(purpose, self.client, self.backend))
+        let hasher = self.policy.hasher;
+        let digests = purposes.map(|purpose| hasher.digest(purpose, self.client, self.backend));
+        // Those of a stream must stay as format 7 has them.
+        if purposes == STREAM { digests } else { digests.map(|it| hasher.extend(it, self.network.0.into())) }
     }
 
     /// Says whose its packets are.
@@ -52,7 +58,7 @@ impl Pair<'_> {
 impl Slot {
     fn pair_of<'a>(&self, answer: &Key, policy: &'a Policy) -> Pair<'a> {
         let Tuple { source: backend, destination: client } = self.aliases().real_tuple(answer.tuple);
-        Pair { client, backend, policy }
+        Pair { client, backend, network: answer.network, policy }
     }
 
     fn has_noted(&self, digests: &[u64], now_ns: u64, cx: &Context) -> bool {
@@ -100,7 +106,7 @@ impl Slot {
         }
         let [client, vip] = [flow.client_at_backend(), flow.server()].map(|end| self.aliases().real(end));
         let (policy, settled_ns) = (&cx.policy, self.settled_ns(Class::Udp, now_ns, cx));
-        let pair = Pair { client, backend, policy };
+        let pair = Pair { client, backend, network: flow.inside(), policy };
         let is_noted = |digests: &[u64]| self.has_noted(digests, now_ns, cx);
         // A flow that is due may not have been removed yet.
         let is_unnoted = |old: &Record| {
@@ -151,7 +157,7 @@ pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
     let (flow, queries) = (&record.flow, record.tcp.queries());
     let [client, vip, backend] =
         [flow.client_at_backend(), flow.server(), flow.mapping()].map(|end| ports.aliases.real(end));
-    let pair = Pair { client, backend, policy };
+    let pair = Pair { client, backend, network: flow.inside(), policy };
     let kind = pair.digests(if queries.all_ids().is_some() { LOOKUP } else { STREAM });
     let ids = queries.all_ids().into_iter().flatten().map(|&id| pair.of_id(id));
     // The stream to a renumbered port is not for whoever has that port at the client.

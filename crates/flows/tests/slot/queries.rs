@@ -541,6 +541,17 @@ fn a_port_that_has_asked_one_vip_does_not_ask_another_while_there_are_others_tho
     }
 }
 
+#[test]
+fn backends_that_have_one_address_in_two_networks_share_no_note_of_a_lookup() {
+    let mut config = two_dns_vips(1);
+    config.vips[1].tenant = Some("default".into());
+    let mut tier = Tier::new(&config);
+    ask(&mut tier, DNS, 1);
+    tier.wait(SECOND * 40);
+    tier.expire();
+    assert_eq!(tier.forwards(Outside, &udp(HAIRPINNED, OTHER_DNS), Tenants).source, HAIRPINNED);
+}
+
 // Known issue: journal/bugs/late-answer-same-id.md
 #[test]
 #[should_panic(expected = "the dead owner's answer passed")]
