@@ -10,7 +10,7 @@ use super::shares::hurried_handshake_ns;
 use crate::clock::Deadline;
 use crate::context::{Stage, before};
 use crate::record::{Key, Kind, Record, Way};
-use crate::table::{Party, Place};
+use crate::table::Place;
 use crate::{Context, Discard};
 
 /// A packet that waits for no longer than this finds its flow still counted. With no silent switch, nothing has to lapse.
@@ -77,10 +77,7 @@ impl Slot {
             return false;
         };
         service.max_flows_in(self.id, cx.policy.slots()).is_some_and(|most| {
-            self.table.count_on(&cx.policy.tenants, most);
-            let held = |&protocol| {
-                self.table.held_by(Party::LiveAtVip(key.tuple.destination, Kind::new(protocol, Way::ToVip)))
-            };
+            let held = |&protocol| self.table.live_at(key.tuple.destination, Kind::new(protocol, Way::ToVip));
             u64::from(service.id.protocol.each().iter().map(held).sum::<u32>()) >= most
         })
     }

@@ -146,6 +146,15 @@ fn the_slots_parts_of_a_vips_limit_add_up_to_it() {
     assert_eq!(balanced(&mut tier, (0..3000).map(|n| udp(nth(CLIENT, n), VIP))), 100);
 }
 
+#[test]
+fn a_full_vip_takes_no_more_flows_after_a_move() {
+    let (config, packets) =
+        (limited(1, 1000), |first| (first..first + 1100).map(|n| udp(nth(CLIENT, n), VIP)));
+    let mut tier = Tier::new(&config);
+    assert_eq!(balanced(&mut tier, packets(0)), 1000);
+    assert_eq!(balanced(&mut moved(tier, &config, Duration::ZERO), packets(2000)), 0);
+}
+
 fn with_rate(per_s: u32) -> Config {
     with_tenants(config(1), Tenant { max_new_flows_per_s: Some(per_s), ..Tenant::default() })
 }
