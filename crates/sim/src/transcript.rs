@@ -90,6 +90,7 @@ impl Transcript {
             Record::Compared { .. } => step(format_args!("compared")),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
             Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),
+            Record::PortsQuiet(ports) => step(format_args!("quiet {ports:?}")),
             Record::Spread => step(format_args!("spread")),
             Record::TimeoutsFell => step(format_args!("timeouts fell")),
             Record::Health { verdicts } => step(format_args!(

@@ -93,6 +93,8 @@ pub enum Record {
     },
     /// The slots of these [held ports](RoutingTable::held_ports) expect nothing more for earlier flows.
     PortsReleased(Vec<std::net::SocketAddrV4>),
+    /// These ports have become [quiet](crate::config::PortRole::Quiet).
+    PortsQuiet(Vec<crate::config::FormerPort>),
     /// Also fences the worker that had this name before.
     Joined {
         node: NodeId,

@@ -231,9 +231,7 @@ fn removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address() {
     assert_eq!(flows_left(same), 1, "the draining flow was ended");
 }
 
-// Known issue: journal/bugs/gone-stream-after-death.md
 #[test]
-#[should_panic(expected = "the stream reached its client from the pool")]
 fn a_removed_backends_stream_stays_refused_after_a_failover() {
     let history = removal_of_a_forward();
     let passes = |mut tier: Tier| {

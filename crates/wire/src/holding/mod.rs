@@ -216,7 +216,7 @@ impl RoutingTable {
         let ports = self.steered_ports().filter_map(|(ServicePort(tenant, address), protocol, role)| {
             let port = ServicePort(*ids.get(&tenant)?, address);
             let is_listed = role == PortRole::Listed && listed.contains(&(port, protocol));
-            (!is_listed).then_some(FormerPort(port, protocol, None))
+            (!is_listed).then_some(FormerPort(port, protocol, None, false))
         });
         let vips = self.retired_vips.iter().copied().chain(self.config.vips.iter().map(|vip| vip.address));
         let mut knows = self.knows.clone();

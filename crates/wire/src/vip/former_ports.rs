@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,19 +14,32 @@ use super::former_protocols::lone_vips;
 use super::service_ports::MAX_RETIRED_PORTS;
 use super::{ServicePort, VipProtocol};
 use crate::Config;
-use crate::format::FIRST_TAGGED;
+use crate::format::{FIRST_TAGGED, is_default};
 use crate::removal::Removal;
 use crate::table::RoutingTable;
 
 const SINGLE_PROTOCOLS: [VipProtocol; 2] = [VipProtocol::Tcp, VipProtocol::Udp];
 
-/// A port, its protocols, and the VIP from which it drains, unless its flows there have been ended.
+/// A port, its protocols, the VIP from which it drains unless its flows there have been ended, and whether it has since become
+/// [quiet](PortRole::Quiet).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FormerPort(pub ServicePort, pub VipProtocol, pub Option<SocketAddr>);
+pub struct FormerPort(
+    pub ServicePort,
+    pub VipProtocol,
+    pub Option<SocketAddr>,
+    #[serde(default, skip_serializing_if = "is_default")] pub bool,
+);
+
+impl FormerPort {
+    /// However short `timeouts.udp` is, a backend may take a client to be reachable for two minutes (RFC 4787 REQ-5).
+    pub const CLIENT_IS_KEPT: Duration = Duration::from_secs(120);
+}
 
 /// Why a port's packets are steered like a backend's. If it has several roles, the last of these counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PortRole {
+    /// It was a backend's, which has no UDP flow left and has stopped sending to its former clients. So a failover loses none.
+    Quiet,
     /// It was a backend's, whose flows have been ended.
     Gone,
     /// Its backend was left out, and may still have flows.
@@ -55,7 +69,7 @@ impl RoutingTable {
     pub fn lacked_udp_ports(&self, ports: &BTreeSet<(Option<String>, SocketAddr)>) -> Vec<FormerPort> {
         let former = |(name, port): &(Option<String>, SocketAddr)| {
             let tenant = self.config.tenant_named(name.as_deref())?;
-            Some(FormerPort(ServicePort(tenant, *port), VipProtocol::Udp, None))
+            Some(FormerPort(ServicePort(tenant, *port), VipProtocol::Udp, None, false))
         };
         ports.difference(&self.named_udp_ports().collect()).filter_map(former).collect()
     }
@@ -71,8 +85,9 @@ impl RoutingTable {
         });
         let role = if is_old { PortRole::Listed } else { PortRole::LeftOut };
         let retired = self.retired_ports.iter().map(move |&port| (port, VipProtocol::Both, role));
-        let former = self.former_ports.iter().map(|&FormerPort(port, protocol, vip)| {
-            (port, protocol, vip.map_or(PortRole::Gone, |_| PortRole::LeftOut))
+        let former = self.former_ports.iter().map(|&FormerPort(port, protocol, vip, is_quiet)| {
+            let role = vip.map_or(PortRole::Gone, |_| PortRole::LeftOut);
+            (port, protocol, if is_quiet { PortRole::Quiet } else { role })
         });
         listed.chain(retired).chain(former)
     }
@@ -85,7 +100,8 @@ impl RoutingTable {
         }
         let before = self.roles(old);
         let (was, is) = (old.backend_ports(), self.config.backend_ports());
-        let left = was.difference(&is).map(|&(port, vip)| FormerPort(port, vip.protocol, Some(vip.address)));
+        let left =
+            was.difference(&is).map(|&(port, vip)| FormerPort(port, vip.protocol, Some(vip.address), false));
         self.former_ports.extend(left);
         self.trim_former_ports();
         let after = self.roles(&self.config);
@@ -114,7 +130,7 @@ impl RoutingTable {
     pub(crate) fn trim_former_ports(&mut self) {
         let (ports, mut seen) = (&mut self.former_ports, BTreeSet::new());
         ports.reverse();
-        ports.retain(|&it| seen.insert(it));
+        ports.retain(|&FormerPort(port, protocol, vip, _)| seen.insert((port, protocol, vip)));
         ports.reverse();
         let excess = ports.len().saturating_sub(MAX_RETIRED_PORTS);
         ports.extract_if(.., |it| it.2.is_none()).take(excess).for_each(drop);
@@ -132,7 +148,7 @@ impl RoutingTable {
             };
             ended.extend(protocol.each().iter().map(|&protocol| (vip, backend, protocol)));
         }
-        for FormerPort(ServicePort(_, backend), protocol, vip) in &mut self.former_ports {
+        for FormerPort(ServicePort(_, backend), protocol, vip, _) in &mut self.former_ports {
             let has_ended =
                 |vip, one| [None, Some(*backend)].iter().any(|&it| ended.contains(&(vip, it, one)));
             vip.take_if(|&mut vip| protocol.each().iter().all(|&one| has_ended(vip, one)));
@@ -143,7 +159,7 @@ impl RoutingTable {
     pub(crate) fn keep_other_protocols(&mut self) {
         let narrow =
             self.config.backend_ports().into_iter().filter(|(_, vip)| vip.protocol != VipProtocol::Both);
-        let ports = narrow.map(|(port, vip)| FormerPort(port, VipProtocol::Both, Some(vip.address)));
+        let ports = narrow.map(|(port, vip)| FormerPort(port, VipProtocol::Both, Some(vip.address), false));
         self.former_ports.extend(ports.take(MAX_RETIRED_PORTS));
         self.narrowed_vips = lone_vips(&self.config).collect();
     }

@@ -7,6 +7,8 @@
 //! A check's answer comes back through whichever switch the router picks. If that one is dead or frozen, the check times out
 //! though the backend is well. So a timeout counts for less the more switches are silent: with one of three, it takes 13.
 
+mod former_ports;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
@@ -18,6 +20,7 @@ use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{NodeId, Time, WorkerId};
 
+use self::former_ports::FormerPorts;
 use super::drains::Drains;
 use super::held_ports::HeldPorts;
 use crate::coordinator::state::ClusterState;
@@ -33,6 +36,8 @@ const MOST_MOVED_ANSWERS: u8 = 2;
 #[derive(Default)]
 pub struct VipWatch {
     pub held_ports: HeldPorts,
+    former_ports: FormerPorts,
+    polled_at: Option<Time>,
     pub drains: Drains,
     backends: BTreeMap<BackendId, Seen>,
     refused: BTreeMap<VipId, u64>,
@@ -94,6 +99,7 @@ impl VipWatch {
     /// Hands out a round of checks if one is due, and returns when the next is.
     pub fn poll(&mut self, now: Time, cluster: &ClusterState, orders: &mut Vec<(NodeId, Order)>) -> Time {
         let config = &cluster.table.config;
+        self.polled_at = Some(now);
         if now < self.round_at {
             return self.round_at;
         }
@@ -137,6 +143,7 @@ impl VipWatch {
                     self.has_new_verdicts |= seen.is_down() == Some(!table.unhealthy.contains(&backend));
                 }
             }
+            VipNews::Streaming(ports) => self.former_ports.handle_news(ports),
             VipNews::HeldPorts(ports) => self.held_ports.handle_news(ports),
             VipNews::Counted { opened, refused } => {
                 opened
@@ -147,8 +154,11 @@ impl VipWatch {
         }
     }
 
-    /// Logs the backends that have gone down, or come back.
+    /// Logs the backends that have gone down, or come back, and the former ones that have become quiet.
     pub fn decide(&mut self, table: &RoutingTable, records: &mut Vec<Record>) {
+        if let Some(now) = self.polled_at {
+            self.former_ports.decide(now, table, records);
+        }
         if std::mem::take(&mut self.has_new_verdicts) {
             let changed = table.config.checks().filter_map(|(backend, _)| {
                 let is_down = self.backends.get(&backend)?.is_down()?;
