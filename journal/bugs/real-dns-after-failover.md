@@ -15,7 +15,9 @@ Found by an independent test. It is new since 1f2b04bf, which passes the same ca
 
 ## Fix
 
-DNS now includes the opcodes NOTIFY and UPDATE, every assigned class, an update's answer that is only a header, and a request for a cookie, which has no question. An active NTP peer's message is a query, and a passive one's is its answer.
+DNS now includes the opcodes NOTIFY and UPDATE, every assigned class, an update's answer that is only a header, and a request for a cookie, which has no question.
+
+Symmetric NTP is still refused for `timeouts.udp`, and rightly. To count it as queries [was tried](ntp-modes.md), and ended live associations. Since those last as long as other UDP, a successor that took them sooner would remap them.
 NTP's control messages stay ordinary UDP: their header says too little to tell them from a tunnel's packets.
 
 ## Cost
@@ -27,4 +29,4 @@ These flows end `timeouts.dns_ntp` after their answers, as they did in 1f2b04bf.
 In `crates/flows/tests/slot/queries.rs`:
 
 - `a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries`
-- `so_it_does_the_other_exchanges_of_dns_and_ntp_and_they_end_as_soon`
+- `so_it_does_the_other_exchanges_of_dns_and_they_end_as_soon`

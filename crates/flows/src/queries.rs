@@ -25,6 +25,8 @@ const NTP_PORT: u16 = 123;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Id {
     pub value: u16,
+    /// In NTP's interleaved mode the answer repeats the query's receive timestamp instead (RFC 9769). The server chooses.
+    alternative: Option<u16>,
     /// [`DNS`] or [`NTP`].
     protocol: u8,
     is_query: bool,
@@ -37,19 +39,21 @@ impl Id {
         if is_dns(data) {
             return Some(Self {
                 value: u16::from_be_bytes([data[0], data[1]]),
+                alternative: None,
                 protocol: DNS,
                 is_query: data[2] >> 7 == 0,
             });
         }
         let header = data.first_chunk().filter(|header| server_port == NTP_PORT && is_ntp(header))?;
-        // A server gives the client's transmit timestamp as its origin timestamp, and a passive peer the active one's
-        // (RFC 5905, section 8).
+        // A server gives the client's transmit timestamp as its origin timestamp (RFC 5905, section 8).
         let (repeated, is_query) = match header[0] & 7 {
-            1 | 3 => (&header[40..48], true),
-            2 | 4 => (&header[24..32], false),
+            3 => (&header[40..48], true),
+            4 => (&header[24..32], false),
             _ => return None,
         };
-        Some(Self { value: SipHasher13::new().hash(repeated) as u16, protocol: NTP, is_query })
+        let (hash, received) = (|timestamp| SipHasher13::new().hash(timestamp) as u16, &header[32..40]);
+        let alternative = (is_query && received != [0; 8]).then(|| hash(received));
+        Some(Self { value: hash(repeated), alternative, protocol: NTP, is_query })
     }
 
     /// For a backend's datagram, which does not show its VIP's port.
@@ -140,7 +144,9 @@ impl Queries {
         self.unanswered = self.unanswered.saturating_add_signed(if from_client { 1 } else { -1 });
         let id = id.filter(|id| self.has(id.protocol));
         match id {
-            Some(id) => self.note(from_client, id),
+            Some(id) => {
+                [id.value].into_iter().chain(id.alternative).for_each(|it| self.note(from_client, it))
+            }
             None => self.flags |= UNMATCHED,
         }
         let is_lookup = !self.is_stream() && !self.has(UNMATCHED | OVERFLOWED);
@@ -149,14 +155,14 @@ impl Queries {
         if is_counted { self } else { Self::default() }
     }
 
-    fn note(&mut self, from_client: bool, id: Id) {
-        let is_new = !self.ids().contains(&id.value);
+    fn note(&mut self, from_client: bool, id: u16) {
+        let is_new = !self.ids().contains(&id);
         if is_new && !from_client {
             self.flags |= UNMATCHED;
         }
         if is_new && from_client {
             match self.ids.get_mut(usize::from(self.id_count)) {
-                Some(free) => (*free, self.id_count) = (id.value, self.id_count + 1),
+                Some(free) => (*free, self.id_count) = (id, self.id_count + 1),
                 None => self.flags |= OVERFLOWED,
             }
         }

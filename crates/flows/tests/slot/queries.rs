@@ -437,18 +437,13 @@ fn a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries() {
 }
 
 #[test]
-fn so_it_does_the_other_exchanges_of_dns_and_ntp_and_they_end_as_soon() {
-    let in_mode = |mode: u8, is_answer| [&[0x20 | mode], &ntp(1, is_answer)[1..]].concat();
+fn so_it_does_the_other_exchanges_of_dns_and_they_end_as_soon() {
     let header = |flags, additional| vec![0, 1, flags, 0, 0, 0, 0, 0, 0, 0, 0, additional];
     let cookie =
         |flags| [&header(flags, 1)[..], &[0, 0, 41, 4, 0, 0, 0, 0, 0, 0, 12, 0, 10, 0, 8], &[7; 8]].concat();
     let update = [&[0, 1, 5 << 3], &dns(1, false)[3..]].concat();
-    for (port, query, answer) in [
-        (123, in_mode(1, false), in_mode(2, true)),
-        (53, update, header(0x80 | 5 << 3, 0)),
-        (53, cookie(0), cookie(0x80)),
-    ] {
-        let (mut tier, server) = (Tier::successor(&with_defaults(1)), end([198, 51, 100, 1], port));
+    for (query, answer) in [(update, header(0x80 | 5 << 3, 0)), (cookie(0), cookie(0x80))] {
+        let (mut tier, server) = (Tier::successor(&with_defaults(1)), RESOLVER);
         tier.wait(SECOND * 15);
         let port = tier.maps(&datagram(TENANT, server, &query));
         tier.forwards(Outside, &datagram(server, port, &answer), Tenants);
@@ -561,4 +556,31 @@ fn nor_does_a_successor_pass_one_that_has_the_new_lookups_identifier() {
     successor.wait(SECOND * 9);
     ask(&mut successor, OTHER_DNS, 1);
     assert!(!backend_passes(&mut successor, &dns(1, true)), "the dead owner's answer passed");
+}
+
+#[test]
+fn an_association_of_ntp_peers_lasts_as_long_as_other_udp_and_is_not_remapped_by_a_failover() {
+    let in_mode = |mode: u8| [&[0x20 | mode], &ntp(1, mode == 2)[1..]].concat();
+    let (mut tier, peer) = (Tier::new(&with_defaults(1)), end([198, 51, 100, 1], 123));
+    let port = tier.maps(&datagram(TENANT, peer, &in_mode(1)));
+    for _ in 0..2 {
+        tier.forwards(Outside, &datagram(peer, port, &in_mode(2)), Tenants);
+        tier.wait(SECOND * 64);
+    }
+    let mut successor = Tier::successor(&with_defaults(1));
+    successor.wait(SECOND * 64);
+    successor.answers(Tenants, &datagram(TENANT, peer, &in_mode(1)), Discard::Quarantine);
+}
+
+#[test]
+fn an_ntp_vip_passes_an_answer_that_repeats_either_timestamp_of_its_query() {
+    let (mut config, vip) = (with_defaults(1), end([192, 0, 2, 1], 123));
+    config.vips[0].address = vip.into();
+    let mut query = ntp(1, false);
+    query[39] = 2;
+    for (origin, passes) in [(1, true), (2, true), (3, false)] {
+        let mut tier = Tier::new(&config);
+        tier.balances(&datagram(HAIRPINNED, vip, &query));
+        assert_eq!(backend_passes(&mut tier, &ntp(origin, true)), passes, "{origin}");
+    }
 }
