@@ -38,7 +38,7 @@ pub enum Resource {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holder {
-    /// None for a shared address, and for a VIP of `edge.backends_vni`.
+    /// None for a shared address, and for the hosts and VIPs of `edge.backends_vni`.
     tenant: Option<String>,
     /// Digests of whatever else tells it apart, such as its next hops. The default tenant is many customers, and a name may be used again.
     marks: BTreeSet<u64>,
@@ -71,7 +71,8 @@ impl Holder {
 
     fn of_edge_route(route: &Route) -> Self {
         let marks = route.via.iter().map(|hop| mark(&(route.mac, hop.ip().to_canonical(), hop.port())));
-        Self { tenant: Some(DEFAULT_NAME.into()), marks: marks.collect(), backends: Vec::new() }
+        let tenant = (route.side == Side::Tenants).then(|| DEFAULT_NAME.into());
+        Self { tenant, marks: marks.collect(), backends: Vec::new() }
     }
 
     fn of_tenant_route(named: &Named, route: &TenantRoute) -> Self {
@@ -101,9 +102,12 @@ fn services(vip: &Vip) -> Vec<Resource> {
     protocols.map(|protocol| Resource::Service(VipId { address: vip.address, protocol })).collect()
 }
 
-fn edge_hosts(vni: u32, routes: &[Route]) -> impl Iterator<Item = (Resource, Holder)> {
-    let routes = routes.iter().filter(|route| route.side == Side::Tenants);
-    routes.map(move |it| (Resource::Hosts { vni, prefix: it.prefix.trunc() }, Holder::of_edge_route(it)))
+/// The hosts of these routes, in the VNIs that `edge` gives their sides. Nobody holds the outside.
+fn edge_hosts(edge: &Edge, routes: &[Route]) -> impl Iterator<Item = (Resource, Holder)> {
+    let routes = routes.iter().filter(|route| route.side != Side::Outside);
+    routes.map(|it| {
+        (Resource::Hosts { vni: edge.vni(it.side), prefix: it.prefix.trunc() }, Holder::of_edge_route(it))
+    })
 }
 
 /// A prefix, and then each that contains it, longest first.
@@ -112,9 +116,9 @@ fn supernets(prefix: IpNet) -> impl Iterator<Item = IpNet> {
 }
 
 impl Edge {
-    /// The VNI and the prefix of each route of the default tenant's.
+    /// The VNI and the prefix of each route to the default tenant or to backends.
     pub(crate) fn hosts(&self) -> impl Iterator<Item = (u32, IpNet)> {
-        self.routes.iter().filter(|it| it.side == Side::Tenants).map(|it| (self.tenants_vni, it.prefix))
+        self.routes.iter().filter(|it| it.side != Side::Outside).map(|it| (self.vni(it.side), it.prefix))
     }
 }
 
@@ -127,7 +131,7 @@ impl Tenant {
 impl Config {
     /// A retired address is nobody's.
     pub fn holdings(&self) -> Holdings {
-        let mut all = Holdings::from_iter(edge_hosts(self.edge.tenants_vni, &self.edge.routes));
+        let mut all = Holdings::from_iter(edge_hosts(&self.edge, &self.edge.routes));
         let in_use = self.public.iter().filter(|it| !it.retired);
         all.extend(in_use.map(|it| (Resource::Address(it.address), Holder::default())));
         for named in self.tenants.iter() {
@@ -165,12 +169,12 @@ impl RoutingTable {
     /// Who last had each resource, as far as this table knows. It is to be compared with `backup`.
     pub fn latest_holdings(&self, backup: &Config) -> Holdings {
         let (mut all, edge) = (self.config.holdings(), &self.config.edge);
-        all.extend(edge_hosts(edge.tenants_vni, &self.announced));
+        all.extend(edge_hosts(edge, &self.announced));
         // Hosts that have only moved to another VNI are the same hosts.
-        let vni = backup.edge.tenants_vni;
-        if edge.side(vni).is_none() && self.config.tenants.iter().all(|it| it.tenant.vni != vni) {
-            all.extend(edge_hosts(vni, &edge.routes));
-        }
+        let named = self.config.tenants.iter().map(|it| it.tenant.vni);
+        let used = BTreeSet::from_iter(named.chain(Side::ALL.map(|side| edge.vni(side))));
+        let moved = edge_hosts(&backup.edge, &edge.routes);
+        all.extend(moved.filter(|(it, _)| matches!(it, Resource::Hosts { vni, .. } if !used.contains(vni))));
         self.left_out.iter().cloned().chain(all).collect()
     }
 

@@ -9,7 +9,7 @@ use prefix_trie::joint::JointPrefixMap;
 use super::{Holder, Holdings, Resource, services, supernets};
 use crate::config::{BackendState, PublicAddress, Route};
 use crate::removal::{ranges, without};
-use crate::tenant::{Changes, DEFAULT_NAME, Name, Tenant, TenantRoute};
+use crate::tenant::{Changes, Name, Tenant, TenantRoute};
 use crate::validate::MAX_PUBLIC_ADDRESSES;
 use crate::{Config, Side};
 
@@ -119,7 +119,8 @@ impl Config {
             kept.values_mut().for_each(|parts| parts.truncate(most * 3 / 4));
         }
         let line = |(route @ &(vni, prefix), holes): (_, &Vec<IpNet>)| {
-            let name = ours[&Resource::Hosts { vni, prefix }].tenant.as_deref().unwrap_or(DEFAULT_NAME);
+            let name =
+                ours[&Resource::Hosts { vni, prefix }].tenant.as_deref().unwrap_or("the backends' side");
             let holes =
                 IpNet::aggregate(holes).into_iter().map(|it| if it.contains(&prefix) { prefix } else { it });
             let holes = Vec::from_iter(holes.map(|it| it.to_string())).join(", ");
@@ -142,8 +143,8 @@ impl Config {
         config.edge.routes.clear();
         for route in &self.edge.routes {
             let parts = match route.side {
-                Side::Tenants => parts_of(self.edge.tenants_vni, route.prefix),
-                _ => vec![route.prefix],
+                Side::Outside => vec![route.prefix],
+                side => parts_of(self.edge.vni(side), route.prefix),
             };
             config.edge.routes.extend(parts.into_iter().map(|prefix| Route { prefix, ..route.clone() }));
         }
