@@ -7,7 +7,7 @@ use ipnet::IpNet;
 use prefix_trie::joint::JointPrefixMap;
 
 use super::{Holder, Holdings, Resource, services, supernets};
-use crate::config::{BackendState, PublicAddress, Route};
+use crate::config::{BackendState, PublicAddress, Route, VipId};
 use crate::removal::{ranges, without};
 use crate::tenant::{Changes, Name, Tenant, TenantRoute};
 use crate::validate::MAX_PUBLIC_ADDRESSES;
@@ -21,8 +21,9 @@ impl Config {
     /// since nobody can come by those but through the tier.
     pub fn withhold(&mut self, latest: &Holdings) -> Vec<String> {
         let ours = self.holdings();
+        let holder = |it: &Resource| latest.get(it).or_else(|| next_owner_of_address(it, &ours, latest));
         let has_changed_hands =
-            |it: &Resource| ours.get(it).zip(latest.get(it)).is_some_and(|(was, is)| !was.is(is));
+            |it: &Resource| ours.get(it).zip(holder(it)).is_some_and(|(was, is)| !was.is(is));
         let mut lines = Vec::new();
         for public in self.public.iter_mut().filter(|it| has_changed_hands(&Resource::Address(it.address))) {
             public.retired = true;
@@ -30,13 +31,15 @@ impl Config {
         }
         for at in 0..self.vips.len() {
             let vip = self.vips[at].clone();
-            let Some(service) = services(&vip).into_iter().find(has_changed_hands) else { continue };
+            let Some(next) = services(&vip).into_iter().find(has_changed_hands).and_then(|it| holder(&it))
+            else {
+                continue;
+            };
             // It may be the same service on new servers, so it stays open if the configuration has room for them.
-            self.vips[at].backends.clone_from(&latest[&service].backends);
+            self.vips[at].backends.clone_from(&next.backends);
             // Each of its protocols may have gone to another.
-            let is_whole =
-                services(&vip).iter().filter_map(|it| latest.get(it)).all(|it| it.is(&latest[&service]));
-            if is_whole && latest[&service].tenant == vip.tenant && self.validate_vips().is_ok() {
+            let is_whole = services(&vip).iter().filter_map(holder).all(|it| it.is(next));
+            if is_whole && next.tenant == vip.tenant && self.validate_vips().is_ok() {
                 lines.push(format!(
                     "withheld: the backends of {}, which keeps those that replaced them",
                     vip.id()
@@ -161,6 +164,20 @@ impl Config {
         config.tenants.apply(&changes);
         config
     }
+}
+
+/// A tenant that is given an address of its own gets every port of it, whether or not it puts a VIP there.
+fn next_owner_of_address<'a>(
+    service: &Resource,
+    ours: &Holdings,
+    latest: &'a Holdings,
+) -> Option<&'a Holder> {
+    let Resource::Service(VipId { address: SocketAddr::V4(port), .. }) = service else { return None };
+    let address = Resource::Address(*port.ip());
+    let owner = latest.get(&address).filter(|it| it.tenant.is_some())?;
+    let is_new =
+        [service, &address].into_iter().filter_map(|it| ours.get(it)).all(|was| was.tenant != owner.tenant);
+    is_new.then_some(owner)
 }
 
 /// The VIPs from which each tenant's hosts take new connections.
