@@ -15,6 +15,7 @@ use siphasher::sip::SipHasher13;
 use crate::config::{
     Backend, BackendState, Edge, FormerPort, PortRole, Route, ServicePort, Vip, VipId, VipProtocol,
 };
+use crate::removal::removed_routes::{MAX_REMOVED_ROUTES, RemovedRoute};
 use crate::table::{MAX_RETIRED_VIPS, RoutingTable, Version};
 use crate::tenant::{DEFAULT_NAME, Named, Tenant, TenantRoute};
 use crate::{Config, Side, TenantId};
@@ -58,6 +59,9 @@ pub struct Remains {
     /// Their clients and backends may still be sending, as after a removal.
     vips: Vec<SocketAddr>,
     ports: Vec<FormerPort>,
+    /// Oldest first. Their hosts may still be sending too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    removed_routes: Vec<RemovedRoute>,
 }
 
 fn mark(value: &impl Serialize) -> u64 {
@@ -225,7 +229,17 @@ impl RoutingTable {
         let vips = self.retired_vips.iter().copied().chain(self.config.vips.iter().map(|vip| vip.address));
         let mut knows = self.knows.clone();
         knows.insert(self.identity.history, self.configured);
-        Remains { knows, left_out: left_out.collect(), vips: vips.collect(), ports: ports.collect() }
+        let renumbered = |&RemovedRoute(vni, prefix, mac, tenant): &_| {
+            RemovedRoute(vni, prefix, mac, ids.get(&tenant).copied().flatten())
+        };
+        let removed_routes = self.removed_routes.iter().map(renumbered).collect();
+        Remains {
+            knows,
+            left_out: left_out.collect(),
+            vips: vips.collect(),
+            ports: ports.collect(),
+            removed_routes,
+        }
     }
 
     pub(crate) fn take_remains(&mut self, remains: &Remains) {
@@ -241,6 +255,11 @@ impl RoutingTable {
         self.retired_vips.extend(remains.vips.iter().filter(|&&vip| known.insert(vip)).take(room));
         self.former_ports.extend(&remains.ports);
         self.trim_former_ports();
+        let (routes, later) =
+            (&mut self.removed_routes, foldhash::HashSet::from_iter(&remains.removed_routes));
+        routes.retain(|it| !later.contains(it));
+        routes.extend(&remains.removed_routes);
+        routes.drain(..routes.len().saturating_sub(MAX_REMOVED_ROUTES));
         self.configured = self.version;
     }
 }
@@ -248,6 +267,6 @@ impl RoutingTable {
 impl Remains {
     /// For a tier that has flows already. To steer their ports in another way would remap them.
     pub fn without_ports(self) -> Self {
-        Self { knows: self.knows, left_out: self.left_out, ..Self::default() }
+        Self { vips: Vec::new(), ports: Vec::new(), ..self }
     }
 }
