@@ -3,6 +3,7 @@
 //! A restore compares the holdings of its backup with those of the nodes that outlived the log, and [withholds](Config::withhold)
 //! what has changed hands.
 
+mod waiting;
 mod withhold;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +13,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+pub use self::waiting::WaitingChange;
 use crate::config::{
     Backend, BackendState, Edge, FormerPort, PortRole, Route, ServicePort, Vip, VipId, VipProtocol,
 };
@@ -171,7 +173,13 @@ fn digest((resource, holder): (&Resource, &Holder)) -> u64 {
 
 impl RoutingTable {
     /// Who last had each resource, as far as this table knows. It is to be compared with `backup`.
-    pub fn latest_holdings(&self, backup: &Config) -> Holdings {
+    pub fn latest_holdings(&self, backup: &Config, waiting: Option<&WaitingChange>) -> Holdings {
+        let mut all = self.holdings_in_force(backup);
+        waiting.inspect(|it| it.finish(&mut all, self, backup));
+        self.left_out.iter().cloned().chain(all).collect()
+    }
+
+    fn holdings_in_force(&self, backup: &Config) -> Holdings {
         let (mut all, edge) = (self.config.holdings(), &self.config.edge);
         all.extend(edge_hosts(edge, &self.announced));
         // Hosts that have only moved to another VNI are the same hosts.
@@ -179,7 +187,7 @@ impl RoutingTable {
         let used = BTreeSet::from_iter(named.chain(Side::ALL.map(|side| edge.vni(side))));
         let moved = edge_hosts(&backup.edge, &edge.routes);
         all.extend(moved.filter(|(it, _)| matches!(it, Resource::Hosts { vni, .. } if !used.contains(vni))));
-        self.left_out.iter().cloned().chain(all).collect()
+        all
     }
 
     /// These hosts have a route in this history, so it no longer matters whose they were in the last.
