@@ -273,6 +273,17 @@ impl RoutingTable {
 }
 
 impl Remains {
+    /// Forgets the half of its longest list that matters least.
+    pub fn halve(&mut self) {
+        let Self { left_out, vips, ports, removed_routes, .. } = self;
+        match left_out.len().max(vips.len()).max(ports.len()).max(removed_routes.len()) {
+            most if most == left_out.len() => left_out.truncate(most / 2),
+            most if most == vips.len() => drop(vips.drain(..most.div_ceil(2))),
+            most if most == ports.len() => drop(ports.drain(..most.div_ceil(2))),
+            most => drop(removed_routes.drain(..most.div_ceil(2))),
+        }
+    }
+
     /// For a tier that has flows already. To steer their ports in another way would remap them.
     pub fn without_ports(self) -> Self {
         Self { vips: Vec::new(), ports: Vec::new(), ..self }

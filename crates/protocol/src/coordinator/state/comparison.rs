@@ -137,13 +137,8 @@ impl ClusterState {
     }
 
     fn records_for(&self, wanted: &Config, mut lines: Vec<String>, unix_us: u64) -> Vec<Record> {
-        let (old, count, mut bytes) = (self.config(), lines.len(), 0);
-        lines.retain(|line| {
-            let fits = bytes + line.len() <= KEPT_BYTES;
-            bytes += if fits { line.len() } else { 0 };
-            fits
-        });
-        lines.extend((count > lines.len()).then(|| format!("and {} more", count - lines.len())));
+        let old = self.config();
+        keep_lines(&mut lines, KEPT_BYTES);
         let (tenants, rest) = (wanted.tenants.changes_since(&old.tenants), wanted.without_tenants());
         let records = [
             (!tenants.is_empty()).then_some(Record::Tenants(tenants)),
@@ -167,4 +162,36 @@ impl ClusterState {
             },
         )
     }
+}
+
+/// Makes a comparison smaller, after the log has refused it as too large. No slot is dealt out until it is written.
+///
+/// All that it withholds stays withheld. What goes is half of the list of differences, or part of what the table would remember
+/// of the survivor's, whichever is larger.
+pub(in crate::coordinator) fn shorten(records: &mut [Record]) {
+    let (mut lines, mut remains) = (&mut Vec::new(), None);
+    for record in records {
+        match record {
+            Record::Revised(change) if change.author.as_deref() == Some(AUTHOR) => {
+                lines = &mut change.differences
+            }
+            Record::Compared { remains: of_survivor, .. } => remains = of_survivor.as_mut(),
+            _ => {}
+        }
+    }
+    let bytes: usize = lines.iter().map(String::len).sum();
+    match remains {
+        Some(remains) if ferry_wire::encode(&*remains).len() > bytes => remains.halve(),
+        _ => keep_lines(lines, bytes / 2),
+    }
+}
+
+/// Keeps the lines that fit, and counts the others in a last one.
+fn keep_lines(lines: &mut Vec<String>, mut room_bytes: usize) {
+    let counted =
+        lines.last().and_then(|it| it.strip_prefix("and ")?.strip_suffix(" more")?.parse::<usize>().ok());
+    lines.pop_if(|_| counted.is_some());
+    let count = lines.len() + counted.unwrap_or(0);
+    lines.retain(|line| room_bytes.checked_sub(line.len()).inspect(|&left| room_bytes = left).is_some());
+    lines.extend((count > lines.len()).then(|| format!("and {} more", count - lines.len())));
 }
