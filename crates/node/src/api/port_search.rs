@@ -23,9 +23,12 @@ const KEPT_FOR: Duration = Duration::from_secs(5);
 /// Each network's ports that are left, with the slots that are left for them. None stands for all.
 type Left = VecDeque<(Arc<TakenPorts>, Option<BTreeSet<SlotId>>)>;
 
-/// The searches that ran out of time, each with its request's key.
+/// A request's key, and all the ports that it takes. The log has no such key yet, so nothing refuses it for other ports.
+type Search = (Option<String>, Vec<TakenPorts>);
+
+/// The searches that ran out of time.
 #[derive(Default)]
-pub struct Unfinished(Mutex<Vec<(Option<String>, Instant, Left)>>);
+pub struct Unfinished(Mutex<Vec<(Search, Instant, Left)>>);
 
 /// A line for the first of these ports that a flow has, if any has one.
 pub async fn harm(
@@ -37,10 +40,9 @@ pub async fn harm(
         return Ok(None);
     }
     let turn = Turn::wait(asker).await;
-    let mut left = asker
-        .port_searches
-        .take(key)
-        .unwrap_or_else(|| ports.into_iter().map(|it| (it.into(), None)).collect());
+    let search = (key.clone(), ports);
+    let whole = || search.1.iter().map(|it| (it.clone().into(), None)).collect();
+    let mut left = asker.port_searches.take(&search).unwrap_or_else(whole);
     while let Some((ports, slots)) = left.pop_front_if(|_| !turn.is_over()) {
         let purpose = Purpose::List(ports.selector(), Survey::MAX_FINDINGS as u32);
         let found = survey_in(&turn, asker, purpose, Some(&ports), slots).await?;
@@ -58,14 +60,14 @@ pub async fn harm(
     let error = format!(
         "not every slot could be searched for a flow that has {ports}, so nothing was changed; ask again, or give --force"
     );
-    asker.port_searches.0.lock().push((key.clone(), Instant::now(), left));
+    asker.port_searches.0.lock().push((search, Instant::now(), left));
     Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
 }
 
 impl Unfinished {
-    fn take(&self, key: &Option<String>) -> Option<Left> {
+    fn take(&self, search: &Search) -> Option<Left> {
         let mut all = self.0.lock();
         all.retain(|(_, since, _)| since.elapsed() < KEPT_FOR);
-        all.extract_if(.., |(of, ..)| of == key).last().map(|(.., left)| left)
+        all.extract_if(.., |(of, ..)| of == search).last().map(|(.., left)| left)
     }
 }
