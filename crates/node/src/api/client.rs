@@ -339,16 +339,19 @@ impl Client {
                 Ok(answer) => return answer,
                 Err(failure) => failure,
             };
-            self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+            if !failure.is::<Error>() {
+                self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+            }
             if began.elapsed() >= self.timeout {
-                return Err(Error::Unreachable(format!("{}: {}", endpoint.address, failure.root_cause())));
+                let silence = Error::Unreachable(format!("{}: {}", endpoint.address, failure.root_cause()));
+                return Err(failure.downcast().unwrap_or(silence));
             }
             std::thread::sleep(RETRY_AFTER);
         }
     }
 }
 
-/// The outer error is one that another try may cure.
+/// The outer error is one that another try may cure. It is an [`Error`] if the leader itself has given it.
 async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result<Result<T, Error>> {
     let response = request.timeout(ATTEMPT_TIMEOUT).send().await?;
     let status = response.status();
@@ -357,12 +360,14 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
         let advice = "use the `ferry` that the tier runs";
         return Ok(Ok(answer.map_err(|error| anyhow!("its answer cannot be read ({error}); {advice}"))?));
     }
+    let is_unfinished = response.headers().contains_key(reqwest::header::RETRY_AFTER);
     let Problem { error } = response.json().await.context(status)?;
     match status {
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(Err(Error::Denied(error))),
         StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT => {
             Ok(Err(Error::Rejected(error)))
         }
+        _ if is_unfinished => Err(Error::Rejected(error).into()),
         _ => Err(anyhow!(error)),
     }
 }

@@ -6,7 +6,6 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use axum::http::StatusCode;
 use ferry_wire::SlotId;
 use ferry_wire::config::TakenPorts;
 use ferry_wire::survey::{Purpose, Survey};
@@ -61,7 +60,7 @@ pub async fn harm(
         "not every slot could be searched for a flow that has {ports}, so nothing was changed; ask again, or give --force"
     );
     asker.port_searches.0.lock().push((search, Instant::now(), left));
-    Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
+    Err(Failure::Unfinished(error))
 }
 
 impl Unfinished {
