@@ -131,7 +131,10 @@ async fn kill_flows(asker: Asker, headers: HeaderMap, kill: Body<Kill>) -> Answe
         let error = "select: this would end every flow; give a host, a port, a VIP or a backend";
         return Err(Failure::new(StatusCode::BAD_REQUEST, error));
     }
-    kill_once(&asker, select, slots, key(&headers)?).await.map(Json)
+    // In a task of its own, so that it goes on if the client hangs up. A repeat would not finish it.
+    let key = key(&headers)?;
+    let kill = tokio::spawn(async move { kill_once(&asker, select, slots, key).await });
+    kill.await.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?.map(Json)
 }
 
 /// Check that each slot has one owner, and each public port one flow.

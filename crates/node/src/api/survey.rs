@@ -10,6 +10,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use ferry_protocol::receipts::KILL_BEGUN;
 use ferry_wire::api::{Killed, Request, Response};
 use ferry_wire::config::TakenPorts;
 use ferry_wire::selector::Selector;
@@ -50,8 +51,8 @@ pub async fn survey(
     survey_in(&Turn::wait(asker).await, asker, purpose, None, slots).await
 }
 
-/// Ends the selected flows, unless a request with this key has been answered. Then it gives that answer again, without the
-/// flows' details. If that left any slot unseen, it calls them all unseen.
+/// Ends the selected flows, unless a request with this key has begun. Then it gives that one's answer, without the
+/// flows' details. If that was cut short or left any slot unseen, it calls them all unseen.
 ///
 /// The key is looked up and noted within the turn. So a second copy of the request cannot pass the first, and a leader that was
 /// frozen in between is past its deadline, and ends nothing.
@@ -71,6 +72,8 @@ pub async fn kill_once(
             false => Survey { matched, unseen: slots, ..Survey::default() },
         });
     }
+    // The leader may die before it can note the outcome.
+    ask!(asker, request(Some(KILL_BEGUN)) => Killed)?;
     let survey = survey_in(&turn, asker, Purpose::Kill(select), None, slots.clone()).await?;
     let outcome = Killed { flows: survey.matched, is_complete: survey.unseen.is_empty() };
     ask!(asker, request(Some(outcome)) => Killed).map(|_| survey)

@@ -17,6 +17,9 @@ const KEPT_CHANGES: usize = 4096;
 /// These are kept apart, so that a client that asks in a loop does not push out the keys that did something.
 const KEPT_OTHERS: usize = 1024;
 
+/// What is noted of a kill before it ends any flow. This is the only verdict that a later one replaces.
+pub const KILL_BEGUN: Killed = Killed { flows: 0, is_complete: false };
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receipts {
     changes: VecDeque<Receipt>,
@@ -25,6 +28,9 @@ pub struct Receipts {
 
 impl Receipts {
     pub fn add(&mut self, receipt: Receipt) {
+        if matches!(receipt.verdict, Verdict::Killed(_)) {
+            self.changes.retain(|earlier| earlier.key != receipt.key);
+        }
         match receipt.verdict {
             Verdict::Operation(_) | Verdict::Done | Verdict::Killed(_) => {
                 push_bounded(&mut self.changes, receipt, KEPT_CHANGES)
@@ -45,7 +51,9 @@ impl Receipts {
     pub fn recall(&self, request: &Request) -> Option<Verdict> {
         let key = key_digest(request)?;
         let earlier = self.changes.iter().chain(&self.others).find(|earlier| earlier.key == key)?;
+        let has_outcome = matches!(*request, Request::Kill { outcome: Some(it), .. } if it != KILL_BEGUN);
         Some(match earlier.request == digest(request) {
+            true if has_outcome && killed(&earlier.verdict) == KILL_BEGUN => return None,
             true => earlier.verdict.clone(),
             false => {
                 Verdict::Refused("that Idempotency-Key was used for another request; use a new one".into())
