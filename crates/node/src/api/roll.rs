@@ -20,6 +20,8 @@ use super::{Client, Error};
 const KEY_PREFIX: &str = "roll/";
 /// Marks a step for an instance whose drain had lowered the wanted size already.
 const WAS_DRAINED: &str = "drained";
+/// The log keeps a failed instance's back-off until it returns. One that failed longer than this before a roll is taken to be gone.
+const MAY_RETURN_FOR: Duration = Duration::from_hours(7 * 24);
 const POLL_EVERY: Duration = Duration::from_millis(25);
 
 pub struct Roll<'a> {
@@ -177,7 +179,7 @@ impl<'a> Roll<'a> {
         let steps: Vec<_> = steps.filter(|(_, step)| step.began == self.began).collect();
         let since = steps.first().map_or(status.unix_us, |(operation, _)| operation.began_unix_us);
         let failed_over = history.failovers.iter().filter(|it| it.unix_us >= since).map(|it| it.instance);
-        let age_s = status.unix_us.saturating_sub(since) / 1_000_000;
+        let age_s = status.unix_us.saturating_sub(since) / 1_000_000 + MAY_RETURN_FOR.as_secs();
         let failed = status.size.back_off.iter().filter(|it| it.failed_s_ago <= age_s).map(|it| it.instance);
         let unreached = failed_over.chain(failed).filter(|id| !self.drained.contains_key(id));
         let lost =
