@@ -220,6 +220,17 @@ fn a_resumed_roll_names_an_instance_that_was_out_of_the_tier() {
     assert!(shell.ok("roll --resume --dry-run").ends_with(" 2\n"));
 }
 
+#[test]
+fn a_roll_names_an_instance_that_failed_before_it_began() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 3, 0);
+    tier.freeze(instance(2)).unwrap();
+    let has_failed = |it: &ferry_wire::api::BackOff| it.instance.0 == 2 && it.failed_s_ago > 0;
+    eventually("it has been out for a second", || status(&shell).size.back_off.iter().any(has_failed));
+    let client = tier.client().unwrap();
+    assert!(Roll::begin(&client).unwrap().finish().unwrap().contains(&InstanceId(2)));
+}
+
 /// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.
 fn with_a_tier_of_format(format: u8, act: impl FnOnce(&Shell, &str)) {
     let (_turn, shell) = (take_turn(), Shell::new());

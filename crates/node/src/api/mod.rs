@@ -11,6 +11,8 @@ mod older_leader;
 mod page;
 mod port_search;
 mod relay;
+#[cfg(test)]
+mod repeat_tests;
 pub mod roll;
 mod routes;
 mod server;
