@@ -150,8 +150,7 @@ fn the_key_of_a_kill_recalls_whether_it_was_complete() {
         };
         assert_eq!(bench.ask(kill(None)), Response::Killed(None));
         bench.ask(kill(Some(Killed { flows: 5, is_complete })));
-        let flows = if format == 7 { 0 } else { 5 };
-        assert_eq!(bench.ask(kill(None)), Response::Killed(Some(Killed { flows, is_complete })));
+        assert_eq!(bench.ask(kill(None)), Response::Killed(Some(Killed { flows: 5, is_complete })));
     }
 }
 
