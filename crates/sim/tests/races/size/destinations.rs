@@ -107,9 +107,7 @@ fn a_next_hops_outage_does_not_hide_that_it_ignores_a_spare() {
     assert_eq!(script.wait(s(5)).serving(), [0, 2], "the ignored spare was filled");
 }
 
-// Known issue: journal/bugs/named-side.md
 #[test]
-#[should_panic(expected = "it is not cut off")]
 fn an_instance_that_has_lost_the_hosts_of_all_named_tenants_is_cut_off() {
     let mut setup = Setup { threads: vec![1; 3], ..Setup::plain(12) };
     setup.config.edge.routes.retain(|route| route.side != Side::Tenants);
