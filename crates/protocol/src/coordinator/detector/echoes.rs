@@ -49,12 +49,15 @@ impl Echoes {
         self.reports(workers).flat_map(|report| &report.silent).copied().collect()
     }
 
+    /// Whether none of these workers finds a next hop silent.
+    pub fn answers_all(&self, via: SocketAddr, workers: &[Owner]) -> bool {
+        self.reports(workers).all(|report| is_left_out(via, &report.silent))
+    }
+
     /// Whether a next hop answers one of these workers, and has answers to spare. One that rations them may leave
-    /// another worker without any, and still carry its packets. A full list says nothing of those beyond its last.
+    /// another worker without any, and still carry its packets.
     pub fn answers(&self, via: SocketAddr, workers: &[Owner]) -> bool {
-        self.reports(workers).any(|Report { sparing, .. }| {
-            sparing.binary_search(&via).is_err_and(|position| position < MAX_SILENT_NEXT_HOPS)
-        })
+        self.reports(workers).any(|report| is_left_out(via, &report.sparing))
     }
 
     /// What an operator should know before slots move, if a next hop always answers some slot's owner too late for a hold.
@@ -75,4 +78,9 @@ impl Echoes {
     fn reports(&self, workers: &[Owner]) -> impl Iterator<Item = &Report> {
         workers.iter().filter_map(|&owner| self.0.get(&owner.worker).filter(|report| report.from == owner))
     }
+}
+
+/// A full list says nothing of the next hops beyond its last.
+fn is_left_out(via: SocketAddr, list: &[SocketAddr]) -> bool {
+    list.binary_search(&via).is_err_and(|position| position < MAX_SILENT_NEXT_HOPS)
 }

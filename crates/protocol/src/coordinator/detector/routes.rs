@@ -13,6 +13,8 @@ pub struct RouteIndex {
     edge: Vec<Route>,
     tenants: Tenants,
     by_side: [BTreeMap<SocketAddr, i32>; Side::ALL.len()],
+    /// A next hop, with those that one of its routes can fail over to. A route with no health check has none.
+    substitutes: BTreeMap<(SocketAddr, Vec<SocketAddr>), i32>,
 }
 
 impl RouteIndex {
@@ -34,7 +36,17 @@ impl RouteIndex {
     fn count(&mut self, route: &Route, change: i32) {
         for &via in &route.via {
             add(&mut self.by_side[route.side as usize], via, change);
+            let others = route.via.iter().copied().filter(|&other| route.health_check && other != via);
+            add(&mut self.substitutes, (via, others.collect()), change);
         }
+    }
+
+    /// Whether every route through `via` would fail over to a next hop that is alive.
+    pub fn can_do_without(&self, via: SocketAddr, is_alive: impl Fn(SocketAddr) -> bool) -> bool {
+        let from_here = self.substitutes.range((via, Vec::new())..).map(|(key, _)| key);
+        from_here
+            .take_while(|(of, _)| *of == via)
+            .all(|(_, others)| others.iter().any(|&other| is_alive(other)))
     }
 
     /// Those of named tenants are included.

@@ -201,7 +201,8 @@ impl Fleet<'_> {
             let is_cool = !instance.workers.iter().any(|worker| heated.contains(worker));
             let (is_spare, is_ignored) = (instance.slots == 0, !instance.ignored_by.is_empty());
             let faults = (is_ignored, is_spare && instance.unreached, instance.backed_off, instance.cordoned);
-            (*goal != Goal::Fill(id), is_spare, faults, is_cool, Reverse(instance.slots))
+            let is_degraded = is_spare && instance.lacks_redundancy;
+            (*goal != Goal::Fill(id), is_spare, faults, is_degraded, is_cool, Reverse(instance.slots))
         });
         ranked.into_iter().map(|(_, instance)| instance).collect()
     }

@@ -131,9 +131,7 @@ fn an_instance_that_has_lost_the_hosts_of_all_named_tenants_is_cut_off() {
     assert!(instance.cut_off.is_some(), "it is not cut off");
 }
 
-// Known issue: journal/bugs/hop-blocks-growth.md
 #[test]
-#[should_panic(expected = "the spare was barred")]
 fn a_spare_that_has_lost_one_of_two_checked_next_hops_is_filled() {
     let mut script = tier_with_a_firewall(1, 2, &[1]);
     script.configure(|config| config.edge.routes.iter_mut().for_each(|route| route.health_check = true));
@@ -154,4 +152,19 @@ fn a_drained_instance_inherits_before_a_spare_that_the_next_hops_ignore() {
     let heirs = script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).serving();
     assert_ne!(heirs, [2], "the cut-off spare inherited");
     assert_eq!(heirs, [1]);
+}
+
+#[test]
+fn a_spare_that_has_both_checked_next_hops_is_filled_first() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.configure(|config| config.edge.routes.iter_mut().for_each(|route| route.health_check = true));
+    ask_unforced(script.wait(s(3)), Goal::Scale(2));
+    assert_eq!(script.wait(s(3)).serving(), [0, 2]);
+}
+
+#[test]
+fn one_route_that_would_not_fail_over_still_bars_a_spare() {
+    let mut script = tier_with_a_firewall(1, 2, &[1]);
+    script.configure(|config| config.edge.routes[1..].iter_mut().for_each(|route| route.health_check = true));
+    assert!(matches!(ask_unforced(script.wait(s(3)), Goal::Scale(2)), Response::Rejected(_)));
 }
