@@ -96,9 +96,7 @@ fn the_tier_does_not_refill_a_restarted_instance_before_it_is_known_that_its_nex
     assert_eq!(script.wait(s(3)).serving(), [0], "it was filled before its report");
 }
 
-// Known issue: journal/bugs/ignored-filled.md
 #[test]
-#[should_panic(expected = "the ignored spare was filled")]
 fn a_next_hops_outage_does_not_hide_that_it_ignores_a_spare() {
     let mut script = tier_with_a_firewall(1, 3, &[1]);
     script.wait(s(2));
@@ -167,4 +165,12 @@ fn one_route_that_would_not_fail_over_still_bars_a_spare() {
     let mut script = tier_with_a_firewall(1, 2, &[1]);
     script.configure(|config| config.edge.routes[1..].iter_mut().for_each(|route| route.health_check = true));
     assert!(matches!(ask_unforced(script.wait(s(3)), Goal::Scale(2)), Response::Rejected(_)));
+}
+
+#[test]
+fn a_next_hop_that_stays_dead_does_not_bar_a_spare_for_ever() {
+    let mut script = tier_with_a_firewall(1, 2, &[1]);
+    ignore(script.wait(s(2)), 0);
+    assert!(matches!(ask_unforced(script.skip(s(10)), Goal::Scale(2)), Response::Rejected(_)));
+    assert!(matches!(ask_unforced(script.skip(s(300)), Goal::Scale(2)), Response::Operation(_)));
 }
