@@ -28,6 +28,8 @@ pub struct MtuSearch {
     /// What the host last said.
     host: usize,
     mtu: usize,
+    /// The largest probe that has ever been answered.
+    confirmed: usize,
     /// None between two searches.
     search: Option<Search>,
     probe: Option<Probe>,
@@ -53,11 +55,32 @@ struct Probe {
 
 impl MtuSearch {
     pub fn new(host: usize) -> Self {
-        Self { host, mtu: host, search: None, probe: None, probe_at: Time::ZERO, search_at: Time::ZERO }
+        Self {
+            host,
+            mtu: host,
+            confirmed: 0,
+            search: None,
+            probe: None,
+            probe_at: Time::ZERO,
+            search_at: Time::ZERO,
+        }
     }
 
     pub fn mtu(&self) -> usize {
         self.mtu
+    }
+
+    /// The MTU, if it is less than the host knows of.
+    pub fn found(&self) -> Option<u16> {
+        self.mtu.try_into().ok().filter(|_| self.mtu < self.host)
+    }
+
+    /// Another worker's figure is better than one that no probe has confirmed. If this path is wider, a new search finds that.
+    pub fn note_found_elsewhere(&mut self, bytes: usize) {
+        let bytes = bytes.max(self.confirmed);
+        if bytes < self.mtu {
+            (self.mtu, self.search_at, self.probe) = (bytes, Time::ZERO, None);
+        }
     }
 
     /// A lower figure holds at once. A higher one must be confirmed if it can be, since the host forgets what routers
@@ -93,6 +116,7 @@ impl MtuSearch {
     pub fn note_answer(&mut self, number: u64) {
         let (Some(probe), Some(search)) = (&mut self.probe, &mut self.search) else { return };
         if number == probe.number {
+            self.confirmed = self.confirmed.max(probe.bytes);
             search.largest_answered = search.largest_answered.max(Some(probe.bytes));
             if search.losses_up_to(probe.bytes) > 0 {
                 search.lost.clear();
@@ -203,6 +227,15 @@ mod tests {
     fn what_probes_have_found_outlasts_a_silence() {
         let mut search = MtuSearch { mtu: 1500, ..MtuSearch::new(9000) };
         search.note_host(9000, true);
+        assert_eq!(search.mtu(), 1500);
+    }
+
+    #[test]
+    fn another_workers_figure_does_not_lower_a_size_that_has_been_confirmed() {
+        let mut search = MtuSearch::new(1500);
+        search.note_echo(Time::ZERO, 1, false);
+        search.note_answer(1);
+        search.note_found_elsewhere(1400);
         assert_eq!(search.mtu(), 1500);
     }
 
