@@ -45,9 +45,7 @@ fn a_drain_gives_no_slots_to_an_instance_that_is_not_heard() {
     assert_eq!(shares(script.begin(Goal::Drain(InstanceId(0))).wait(s(3))), [4, 8]);
 }
 
-// Known issue: journal/bugs/unheard-destination.md
 #[test]
-#[should_panic(expected = "the instance that is not heard got slots")]
 fn nor_does_a_sigterm_give_it_any() {
     let mut script = tier(3, 3);
     script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2));
