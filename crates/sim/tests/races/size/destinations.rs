@@ -82,9 +82,7 @@ fn a_drained_instance_inherits_nothing_while_there_is_another_spare() {
     assert_eq!(script.wait(s(4)).serving(), [2]);
 }
 
-// Known issue: journal/bugs/unchecked-fill.md
 #[test]
-#[should_panic(expected = "it was filled before its report")]
 fn the_tier_does_not_refill_a_restarted_instance_before_it_is_known_that_its_next_hops_answer() {
     let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(12) };
     setup.config.edge.routes.iter_mut().for_each(|route| route.via = NEXT_HOPS[..2].into());
