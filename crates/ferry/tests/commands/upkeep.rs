@@ -141,6 +141,19 @@ fn a_roll_leaves_an_instance_empty_that_an_operator_had_drained() {
     assert_eq!((status(&shell).size.wanted, status(&shell).instances[2].slots), (2, 0));
 }
 
+/// With no spare the drained instance has to carry the flows for a moment.
+#[test]
+fn nor_does_that_instance_end_up_in_the_place_of_the_only_one_that_served() {
+    for spares in [1, 0] {
+        let (_turn, shell) = (take_turn(), Shell::new());
+        let tier = start(&shell, 2, spares);
+        shell.ok("drain 0");
+        roll_with(&tier, |_| ()).unwrap();
+        let Status { size, instances, .. } = status(&shell);
+        assert_eq!((size.wanted, instances[0].slots, instances[0].cordoned), (1, 0, true), "{spares} spares");
+    }
+}
+
 #[test]
 fn a_roll_stops_once_a_new_process_has_crashed_although_the_tier_has_recovered() {
     let (_turn, shell) = (take_turn(), Shell::new());
