@@ -170,3 +170,19 @@ fn a_next_hop_that_stays_dead_does_not_bar_a_spare_for_ever() {
     assert!(matches!(ask_unforced(script.skip(s(10)), Goal::Scale(2)), Response::Rejected(_)));
     assert!(matches!(ask_unforced(script.skip(s(300)), Goal::Scale(2)), Response::Operation(_)));
 }
+
+#[test]
+fn a_drain_needs_room_for_timed_out_flows_until_they_may_give_way() {
+    let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(26) };
+    setup.config.limits.max_flows_per_instance = 200;
+    let mut script = Script::silent(setup, 0);
+    script.begin(Goal::Scale(2)).wait(s(2)).world.traffic.switches = vec![ferry_wire::SwitchId(1)];
+    script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD);
+    for flow in 0..260 {
+        script.wait(ms(1)).world.traffic.open(ferry_wire::SlotId(flow % 26), true, false);
+    }
+    let response = ask_unforced(script.wait(s(10)), Goal::Drain(InstanceId(0)));
+    assert!(matches!(response, Response::Rejected(_)), "a drain that does not fit was begun");
+    ask_unforced(script.wait(s(35)), Goal::Drain(InstanceId(0)));
+    assert_eq!(script.wait(s(5)).serving(), [1]);
+}
