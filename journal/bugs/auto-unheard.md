@@ -14,7 +14,7 @@ An independent test cut one of two serving instances off from the coordinators f
 Flows are hashed evenly over the slots. So the unheard slots count with at least the mean load of those that are heard, leaving out the busy time of hot slots.
 
 ## Cost
-If the unheard instance really has less load than the others, the tier may grow further than it needs to, up to `max`. The unheard instance itself gets no relief until it is heard, since no move can be ordered from it.
+If the unheard instance really has less load than the others, the tier may grow further than it needs to, up to `max`. The unheard instance itself gets no relief until it is heard, so that scene still had 284 refusals: see [unheard-source](unheard-source.md).
 
 ## Tests
 - `it_grows_while_one_instance_is_not_heard` in `crates/sim/tests/races/autoscaling.rs`
