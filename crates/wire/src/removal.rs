@@ -4,6 +4,7 @@
 //! configuration, in which the same address serves somebody else.
 
 pub mod hand_over;
+pub mod interim_routes;
 pub mod removed_routes;
 
 use std::collections::BTreeSet;
@@ -148,12 +149,21 @@ fn hosts_lost(format: u8, side: Side, old: &Edge, new: &Edge) -> Vec<IpNet> {
     if old.routes == new.routes {
         return Vec::new();
     }
+    let keeps_hosts = keeps_hosts(format, side, old, new);
+    let [before, after] =
+        [old, new].map(|edge| routes(edge, side).map(|it| (it.prefix.trunc(), it)).collect());
+    let lost = ranges(&before, &after).filter(|&(_, was, is)| !is.is_some_and(|is| keeps_hosts(was, is)));
+    IpNet::aggregate(&lost.flat_map(|(prefixes, ..)| prefixes).collect())
+}
+
+/// Tells whether hosts that go from one route to another are the same hosts.
+fn keeps_hosts(format: u8, side: Side, old: &Edge, new: &Edge) -> impl Fn(&Route, &Route) -> bool {
     let former_rule = (format == FIRST_TAGGED).then(|| format7::same_hosts(side, old, new));
-    let has_same_hosts = |was: &Route, is: &Route| match &former_rule {
+    let has_same_hosts = move |was: &Route, is: &Route| match &former_rule {
         Some(same_hosts) => same_hosts(was, is),
         None => was.mac == is.mac && !hops(was).is_disjoint(&hops(is)),
     };
-    let is_still_spoken_for = |was: &Route, hosts: IpNet| {
+    let is_still_spoken_for = move |was: &Route, hosts: IpNet| {
         let listing = |peer: &&EdgePeer| {
             peer.side == Some(side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
         };
@@ -162,14 +172,9 @@ fn hosts_lost(format: u8, side: Side, old: &Edge, new: &Edge) -> Vec<IpNet> {
             .filter(listing)
             .any(|peer| hops(was).iter().any(|hop| peer.prefix.contains(&hop.ip())))
     };
-    let [before, after] =
-        [old, new].map(|edge| routes(edge, side).map(|it| (it.prefix.trunc(), it)).collect());
-    let lost = ranges(&before, &after).filter(|&(_, was, is)| {
-        !is.is_some_and(|is| {
-            has_same_hosts(was, is) || was.prefix.contains(&is.prefix) && is_still_spoken_for(was, is.prefix)
-        })
-    });
-    IpNet::aggregate(&lost.flat_map(|(prefixes, ..)| prefixes).collect())
+    move |was, is| {
+        has_same_hosts(was, is) || was.prefix.contains(&is.prefix) && is_still_spoken_for(was, is.prefix)
+    }
 }
 
 /// Cuts the hosts that have a route `before` into ranges, each with its longest route before and after.
