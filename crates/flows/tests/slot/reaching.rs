@@ -78,11 +78,14 @@ fn a_tenants_backend_is_announced_before_it_takes_connections_and_an_ordinary_on
     let (old, mut wanted) = (config(1), forwarding(FORWARDED, 1));
     wanted.vips[0].backends.push(backend(2, 1));
     let mut step = wanted.clone();
-    assert!(step.announce_backends(&old, &wanted) && step.steers_vips_like(&wanted));
+    assert!(step.announce_backends(ferry_wire::VERSION, &old, &wanted) && step.steers_vips_like(&wanted));
     assert_eq!(step.vips[0], wanted.vips[0]);
     Tier::new(&step).answers(Outside, &udp(CLIENT, FORWARDED), Discard::NoBackend);
-    assert!(wanted.clone().announce_backends(&step, &wanted), "a second change must not cut the wait short");
-    assert!(!wanted.clone().announce_backends(&wanted, &wanted));
+    assert!(
+        wanted.clone().announce_backends(ferry_wire::VERSION, &step, &wanted),
+        "a second change must not cut the wait short"
+    );
+    assert!(!wanted.clone().announce_backends(ferry_wire::VERSION, &wanted, &wanted));
 }
 
 // Known issue: journal/bugs/forgotten-backend.md

@@ -1,5 +1,6 @@
 //! The load balancer's part of the configuration: VIPs, their backends and their health checks.
 
+mod announce;
 mod edit;
 mod former_ports;
 mod former_protocols;
@@ -131,6 +132,10 @@ pub enum VipProtocol {
 impl VipProtocol {
     pub fn union(self, other: Self) -> Self {
         if self == other { self } else { Self::Both }
+    }
+
+    fn singles(self) -> impl Iterator<Item = Self> {
+        [Self::Tcp, Self::Udp].into_iter().filter(move |&one| self.union(one) == self)
     }
 
     pub fn each(self) -> &'static [Protocol] {
