@@ -38,7 +38,7 @@ impl HandOvers {
         let before = self.latest();
         let listed = table.removals.iter().filter_map(|(version, it)| Some((*version, HandOver::of(it)?)));
         self.listed = listed.collect();
-        self.removed_routes = RemovedRoutes::new(&table.removed_routes);
+        self.removed_routes = RemovedRoutes::new(&table.removed_routes, &table.config.edge);
         self.has_news |= self.latest() > before && !self.workers.is_empty();
         self.workers.retain(|&worker, _| !table.has_fenced(worker));
         self.find_oldest_table();

@@ -445,6 +445,21 @@ fn a_removed_customers_hosts_do_not_go_on_as_those_of_the_range_around_them() {
 }
 
 #[test]
+fn the_last_holder_does_not_get_in_by_a_wider_route_through_its_next_hop() {
+    for (side, vni) in SIDES {
+        let [before, after] = [OLD, NEW].map(|holder| {
+            routes(side, &[("10.0.0.0/16", 3), ("10.0.0.0/24", holder)]).replace("192.0.2.3", "192.0.2.1")
+        });
+        let mut bench = Bench::new(&before);
+        bench.assert_serves(OLD, vni, HOST);
+        bench.change(&after, &EVERYONE);
+        assert_eq!(bench.open(OLD, vni, HOST), None, "the last holder opens a flow");
+        bench.assert_serves(NEW, vni, HOST);
+        assert!(bench.send_frame((OLD, 3), vni, &udp(NEIGHBOUR, SERVER)).is_some());
+    }
+}
+
+#[test]
 fn but_a_tenant_may_merge_its_own_routes() {
     let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));
     let both = format!("{wide} }}, {{ {}", via("10.0.0.0/24", OLD));

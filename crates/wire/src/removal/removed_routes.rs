@@ -9,10 +9,12 @@ use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
+use crate::config::Edge;
 use crate::prefix_table::PrefixTables;
 use crate::removal::Removal;
 use crate::removal::hand_over::HandOver;
 use crate::routes::Routes;
+use crate::sources::Sources;
 use crate::{Config, Network, TenantId};
 
 /// Beyond this many the oldest are forgotten, so that the table fits a frame.
@@ -64,11 +66,23 @@ pub struct RemovedRoutes {
     /// For each VNI and MAC address, the number of its table.
     tables: HashMap<(u32, [u8; 6]), u32>,
     prefixes: PrefixTables<Option<Network>>,
+    /// The VNI, the prefix and each next hop of `edge.routes`.
+    hops: HashSet<(u32, IpNet, IpAddr)>,
+    /// Who may speak for whom by `speaks_for` alone.
+    listed: Sources,
 }
 
 impl RemovedRoutes {
-    pub fn new(routes: &[RemovedRoute]) -> Self {
+    pub fn new(routes: &[RemovedRoute], edge: &Edge) -> Self {
         let mut all = Self::default();
+        if routes.is_empty() {
+            return all;
+        }
+        all.listed = Sources::new(&Edge { routes: Vec::new(), ..edge.clone() }, &[]);
+        for route in &edge.routes {
+            let (vni, prefix) = (edge.vni(route.side), route.prefix.trunc());
+            all.hops.extend(route.via.iter().map(|hop| (vni, prefix, hop.ip().to_canonical())));
+        }
         for (number, &RemovedRoute(vni, prefix, mac, tenant)) in (0..).zip(routes) {
             let table = *all.tables.entry((vni, mac)).or_insert(number);
             all.prefixes.set(table, prefix, Some(tenant.map(Network::from)));
@@ -83,12 +97,12 @@ impl RemovedRoutes {
 
     /// Whether a frame is from a removed route's host, which only a wider route to another MAC address now covers. A route
     /// for the range itself says that its next hop speaks for the new holder, whatever address its frames have.
-    /// And if the wider route is the same named tenant's, the host passes for nobody else.
+    /// It does not say so of a wider route's next hop. And if the wider route is the same named tenant's, the host passes for nobody else.
     #[inline]
     pub fn has_sent(
         &self,
         vni: u32,
-        mac: [u8; 6],
+        (peer, mac): (IpAddr, [u8; 6]),
         host: impl FnOnce() -> Option<IpAddr>,
         routes: &Routes,
     ) -> bool {
@@ -97,7 +111,27 @@ impl RemovedRoutes {
         };
         let both = self.prefixes.longest(table, host).zip(routes.longest(vni, host));
         both.is_some_and(|((removed, &former), (present, target))| {
-            present.prefix_len() < removed.prefix_len() && target.mac != mac && former != Some(target.network)
+            let is_wider = present.prefix_len() < removed.prefix_len();
+            target.mac != mac
+                && former != Some(target.network)
+                && (is_wider
+                    || self.is_only_wider_hop(peer.to_canonical(), (vni, present), target.network, host))
         })
+    }
+
+    /// Whether the peer is admitted for this host by some route that is wider than the host's own, and by nothing else.
+    fn is_only_wider_hop(
+        &self,
+        peer: IpAddr,
+        (vni, own): (u32, IpNet),
+        network: Network,
+        host: IpAddr,
+    ) -> bool {
+        let mut routes = std::iter::successors(Some(own), IpNet::supernet);
+        network.named_tenant().is_none()
+            && routes
+                .find(|&prefix| self.hops.contains(&(vni, prefix, peer)))
+                .is_some_and(|prefix| prefix != own)
+            && !self.listed.behind(peer).has(network.side(), host.into())
     }
 }
