@@ -166,7 +166,7 @@ mod tests {
         };
         table.removed_routes =
             vec![
-                RemovedRoute(u32::MAX, prefix, [0xFE; 6], Some(ferry_wire::TenantId(u32::MAX)));
+                RemovedRoute(u32::MAX, prefix, [0xFE; 6], Some(ferry_wire::TenantId(u32::MAX)), true);
                 MAX_REMOVED_ROUTES
             ];
         table.announced = vec![route; 1024];

@@ -536,3 +536,22 @@ fn a_range_that_comes_back_to_a_tenants_wider_route_may_send_from_its_old_mac() 
     bench.change(&merged, &EVERYONE);
     assert!(bench.open(OLD, 5001, HOST).is_some(), "the tenant's own flow is dropped");
 }
+
+#[test]
+fn a_removed_tenants_bundles_do_not_pass_for_those_of_the_neighbour_that_shared_its_next_hop() {
+    for (hop, passes) in [("192.0.2.2", [false, true, true]), ("192.0.2.1", [true; 3])] {
+        let with = |prefix| routes("tenants", &[]) + &tenant("wide", 5001, &via(prefix, NEW));
+        let narrow = tenant("narrow", 5001, &via("10.0.0.0/24", OLD).replace("192.0.2.1", hop));
+        let mut bench = Bench::new(&(with("10.0.0.0/16") + &narrow));
+        let cases = [("10.0.0.0/16", HOST), ("10.0.0.0/16", NEIGHBOUR), ("10.0.0.0/24", HOST)];
+        let passed = cases.map(|(prefix, host)| {
+            bench.change(&with(prefix), &EVERYONE);
+            let (packet, now) = (udp(host, SERVER), bench.tier.now);
+            let length = (packet.len() as u16).to_be_bytes();
+            let bundle = [&edge::BUNDLE_HEADER[..], &length, &5001_u32.to_be_bytes(), &packet].concat();
+            bench.switches[0].handle_edge(now, now, ([192, 0, 2, NEW], 9).into(), &bundle);
+            !bench.run(5).is_empty()
+        });
+        assert_eq!(passed, passes);
+    }
+}

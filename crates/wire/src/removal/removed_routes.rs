@@ -1,9 +1,9 @@
 //! The routes of customers who have left, whose hosts may go on sending.
 //!
 //! If such a range lies inside another customer's, behind the same next hop, its packets would pass for that customer's.
-//! Only the frame's source MAC address tells them apart.
+//! Only the frame's source MAC address tells them apart. An edge bundle has none, so all its packets from such a range are dropped.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
@@ -20,9 +20,16 @@ use crate::{Config, Network, TenantId};
 /// Beyond this many the oldest are forgotten, so that the table fits a frame.
 pub const MAX_REMOVED_ROUTES: usize = 4096;
 
-/// A VNI, a prefix, the MAC address that the route led to, and its tenant if that has a name.
+/// A VNI, a prefix, the MAC address that the route led to, its tenant if that has a name, and whether
+/// it shared a next hop with a wider route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct RemovedRoute(pub u32, pub IpNet, pub [u8; 6], #[serde(default)] pub Option<TenantId>);
+pub struct RemovedRoute(
+    pub u32,
+    pub IpNet,
+    pub [u8; 6],
+    #[serde(default)] pub Option<TenantId>,
+    #[serde(default)] pub bool,
+);
 
 /// Adds to `all` the routes of `old` whose hosts these removals take away. Of one that `new` still has, it adds only those hosts.
 pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, removals: &[Removal]) {
@@ -32,13 +39,24 @@ pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, 
             lost.set(network, prefix, Some(()));
         }
     }
-    let kept = HashSet::from_iter(routes(new, &lost));
-    for entry @ (Network(network), route @ RemovedRoute(vni, prefix, mac, tenant)) in routes(old, &lost) {
+    let losers = old.tenants.iter().filter(|it| lost.has_table(Network::from(it.id).0));
+    let vnis = HashSet::from_iter(losers.map(|it| it.tenant.vni).chain([old.edge.tenants_vni]));
+    let kept = HashSet::from_iter(routes(new, &vnis).map(|(entry, _)| entry));
+    let hops = HashSet::from_iter(
+        routes(new, &vnis)
+            .flat_map(|((_, it), via)| via.iter().map(move |hop| (it.0, it.1.trunc(), hop.ip()))),
+    );
+    for (entry @ (Network(network), RemovedRoute(vni, prefix, mac, tenant, _)), via) in routes(old, &vnis) {
         let Some(lost) = lost.trie(network) else { continue };
-        let mut parts = lost.children(&prefix).map(|(part, _)| RemovedRoute(vni, part, mac, tenant));
+        let removed = |hosts: IpNet| {
+            let mut wider = std::iter::successors(prefix.supernet(), IpNet::supernet);
+            let shares_hop = wider.any(|it| via.iter().any(|hop| hops.contains(&(vni, it, hop.ip()))));
+            RemovedRoute(vni, hosts, mac, tenant, shares_hop)
+        };
+        let mut parts = lost.children(&prefix).map(|(part, _)| removed(part));
         // A narrower route that stays may hide part of the range.
         if lost.get_lpm(&prefix).is_some() || !kept.contains(&entry) && parts.next().is_some() {
-            all.push(route);
+            all.push(removed(prefix));
         } else {
             all.extend(parts);
         }
@@ -46,26 +64,34 @@ pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, 
     all.drain(..all.len().saturating_sub(MAX_REMOVED_ROUTES));
 }
 
-/// Those of `edge.routes`, and those of the named tenants that have `lost` hosts.
-fn routes(config: &Config, lost: &PrefixTables<()>) -> impl Iterator<Item = (Network, RemovedRoute)> {
-    let edge = &config.edge;
-    let unnamed = edge
-        .routes
-        .iter()
-        .map(|it| (it.side.into(), RemovedRoute(edge.vni(it.side), it.prefix, it.mac, None)));
-    let losers = config.tenants.iter().filter(|it| lost.has_table(Network::from(it.id).0));
-    unnamed.chain(losers.flat_map(|named| {
-        let routes = named.tenant.routes.iter();
-        routes.map(|it| (named.id.into(), RemovedRoute(named.tenant.vni, it.prefix, it.mac, Some(named.id))))
+/// Those of `edge.routes`, and those of the named tenants in these VNIs, each with its next hops.
+fn routes<'a>(
+    config: &'a Config,
+    vnis: &HashSet<u32>,
+) -> impl Iterator<Item = ((Network, RemovedRoute), &'a [SocketAddr])> {
+    let unnamed = config.edge.routes.iter().map(|it| {
+        (
+            (it.side.into(), RemovedRoute(config.edge.vni(it.side), it.prefix, it.mac, None, false)),
+            &it.via[..],
+        )
+    });
+    let named = config.tenants.iter().filter(|it| vnis.contains(&it.tenant.vni));
+    unnamed.chain(named.flat_map(|named| {
+        named.tenant.routes.iter().map(|it| {
+            (
+                (named.id.into(), RemovedRoute(named.tenant.vni, it.prefix, it.mac, Some(named.id), false)),
+                &it.via[..],
+            )
+        })
     }))
 }
 
 /// The same, in the shape in which a frame is looked up.
 #[derive(Default)]
 pub struct RemovedRoutes {
-    /// For each VNI and MAC address, the number of its table.
-    tables: HashMap<(u32, [u8; 6]), u32>,
-    prefixes: PrefixTables<Option<Network>>,
+    /// For each VNI and MAC address, the number of its table. None stands for edge bundles.
+    tables: HashMap<(u32, Option<[u8; 6]>), u32>,
+    prefixes: PrefixTables<(Option<Network>, [u8; 6])>,
     /// The VNI, the prefix and each next hop of `edge.routes`.
     hops: HashSet<(u32, IpNet, IpAddr)>,
     /// Who may speak for whom by `speaks_for` alone.
@@ -83,9 +109,12 @@ impl RemovedRoutes {
             let (vni, prefix) = (edge.vni(route.side), route.prefix.trunc());
             all.hops.extend(route.via.iter().map(|hop| (vni, prefix, hop.ip().to_canonical())));
         }
-        for (number, &RemovedRoute(vni, prefix, mac, tenant)) in (0..).zip(routes) {
-            let table = *all.tables.entry((vni, mac)).or_insert(number);
-            all.prefixes.set(table, prefix, Some(tenant.map(Network::from)));
+        for &RemovedRoute(vni, prefix, mac, tenant, shared_hop) in routes {
+            for source in [Some(mac)].into_iter().chain(shared_hop.then_some(None)) {
+                let number = all.tables.len() as u32;
+                let table = *all.tables.entry((vni, source)).or_insert(number);
+                all.prefixes.set(table, prefix, Some((tenant.map(Network::from), mac)));
+            }
         }
         all
     }
@@ -102,7 +131,7 @@ impl RemovedRoutes {
     pub fn has_sent(
         &self,
         vni: u32,
-        (peer, mac): (IpAddr, [u8; 6]),
+        (peer, mac): (IpAddr, Option<[u8; 6]>),
         host: impl FnOnce() -> Option<IpAddr>,
         routes: &Routes,
     ) -> bool {
@@ -110,7 +139,7 @@ impl RemovedRoutes {
             return false;
         };
         let both = self.prefixes.longest(table, host).zip(routes.longest(vni, host));
-        both.is_some_and(|((removed, &former), (present, target))| {
+        both.is_some_and(|((removed, &(former, mac)), (present, target))| {
             let is_wider = present.prefix_len() < removed.prefix_len();
             target.mac != mac
                 && former != Some(target.network)
