@@ -77,7 +77,9 @@ impl Transcript {
         match record {
             Record::Founded { .. } => step(format_args!("founded")),
             Record::Configured { config, .. } => step(format_args!("configured {:?}", config.limits)),
-            Record::Tenants(changes) => step(format_args!("tenants {:?}", changes.keys())),
+            Record::Tenants(changes) | Record::TenantsBeside { changes, .. } => {
+                step(format_args!("tenants {:?}", changes.keys()))
+            }
             Record::VipRemoved(removal) => step(format_args!("removed from {}", removal.vip)),
             Record::Revised(change) => step(format_args!("revised {} keys", change.differences.len())),
             Record::Finalized { format } => step(format_args!("finalized format {format}")),

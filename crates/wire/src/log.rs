@@ -201,6 +201,11 @@ pub enum Record {
     },
     /// It takes effect at once, even while another change waits for [`Record::Spread`]. Since format 8.
     VipRemoved(crate::config::VipRemoval),
+    /// The same as `Tenants`, where the next record gives the default tenant these prefixes. Since format 8.
+    TenantsBeside {
+        changes: crate::tenant::Changes,
+        prefixes: Vec<ipnet::IpNet>,
+    },
 }
 
 impl Record {

@@ -16,14 +16,18 @@ use ipnet::IpNet;
 use super::{ClusterState, Rollout};
 
 impl ClusterState {
-    pub(in crate::coordinator) fn change_tenants(&mut self, changes: &Changes) {
+    /// `default` are the prefixes that the default tenant is about to get, if they change too.
+    pub(in crate::coordinator) fn change_tenants(&mut self, changes: &Changes, default: Option<&[IpNet]>) {
         let mut wanted = self.config().clone();
         wanted.change_tenants(changes);
         let [changes, deferred] = self.tenants_steps(&wanted);
         let in_force = |name| self.table.config.tenants.get(name).map(|it| &it.tenant);
         let tells_more = self.table.format > FIRST_TAGGED
             && deferred.keys().any(|name| changes[name].as_ref() != in_force(name));
-        let removals = self.table.config.hosts_lost_by(&changes);
+        let removals = match default {
+            Some(prefixes) => self.table.config.hosts_lost_beside(&changes, prefixes),
+            None => self.table.config.hosts_lost_by(&changes),
+        };
         self.change(Change::Tenants { changes, removals });
         self.revisions.for_switches = self.table.version;
 
