@@ -236,3 +236,20 @@ fn one_former_backends_lost_stream_does_not_keep_another_from_calling_its_client
 fn a_call_from_a_port_that_has_only_just_left_its_vip_passes_some_time_after_a_failover() {
     assert!(call_passes_after(&[&both(&[VIP]), &both(&[])], false).is_some(), "the call never passed");
 }
+
+#[test]
+fn a_draining_backends_port_is_forgotten_only_for_its_own_networks_churn_and_its_flows_end_with_it() {
+    for is_own in [false, true] {
+        let (mut tier, mut many) = (with_a_client(&both(&[VIP])), both(&[OTHER_VIP]));
+        many.vips[0].tenant.take_if(|_| !is_own);
+        let backend = |n: u16| Backend::new(end([172, 16, 9, 9], 40_000 + n).into(), 1);
+        many.vips[0].backends = (0..8192).map(backend).collect();
+        tier.follow(&[&both(&[VIP]), &both(&[]), &many, &both(&[])]);
+        sweep(&mut tier);
+        if is_own {
+            assert_eq!((tier.counts().0, tier.notices().len()), (0, 2));
+        } else {
+            assert_eq!(tier.maps(&udp(HOST, CLIENT)), VIP);
+        }
+    }
+}

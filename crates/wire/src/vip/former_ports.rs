@@ -18,8 +18,6 @@ use crate::format::{FIRST_TAGGED, is_default};
 use crate::removal::Removal;
 use crate::table::RoutingTable;
 
-const SINGLE_PROTOCOLS: [VipProtocol; 2] = [VipProtocol::Tcp, VipProtocol::Udp];
-
 /// A port, its protocols, the VIP from which it drains unless its flows there have been ended, and whether it has since become
 /// [quiet](PortRole::Quiet).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,23 +101,38 @@ impl RoutingTable {
         let left =
             was.difference(&is).map(|&(port, vip)| FormerPort(port, vip.protocol, Some(vip.address), false));
         self.former_ports.extend(left);
-        self.trim_former_ports();
+        let forgotten = self.trim_former_ports();
         let after = self.roles(&self.config);
+        // The answers of such a backend would leave by the NAT. But another tenant's may have its address at that VIP by now.
+        let listed = self.config.vips.iter().flat_map(|vip| vip.backends.iter().map(|it| vip.id_of(it)));
+        let listed = BTreeSet::from_iter(listed.map(|it| (it.vip.address, it.address, it.vip.protocol)));
+        let mut ended = Vec::new();
+        for FormerPort(port @ ServicePort(_, backend), protocol, vip, ..) in forgotten {
+            let Some(vip) = vip else { continue };
+            let is_listed =
+                |one| [one, VipProtocol::Both].iter().any(|&it| listed.contains(&(vip, backend, it)));
+            let lost = protocol.singles().filter(|&one| !after.contains_key(&(port, one)) && !is_listed(one));
+            ended.extend(lost.reduce(VipProtocol::union).map(|protocol| Removal::Backend {
+                vip,
+                backend,
+                protocol,
+            }));
+        }
         let ports: BTreeSet<_> = before.keys().chain(after.keys()).map(|(port, _)| port).collect();
         let removal = |&port: &ServicePort| {
-            let changed = SINGLE_PROTOCOLS.into_iter().filter(|&one| {
+            let changed = VipProtocol::Both.singles().filter(|&one| {
                 let [was, is] = [&before, &after].map(|roles| roles.get(&(port, one)));
                 was.is_some() != is.is_some() || was != is && is == Some(&PortRole::Listed)
             });
             Some(Removal::SourcePort(port, changed.reduce(VipProtocol::union)?))
         };
-        ports.into_iter().filter_map(removal).collect()
+        ports.into_iter().filter_map(removal).chain(ended).collect()
     }
 
     fn roles(&self, config: &Config) -> BTreeMap<(ServicePort, VipProtocol), PortRole> {
         let mut ports = BTreeMap::new();
         for (port, protocol, role) in self.steered_ports_under(config) {
-            for one in SINGLE_PROTOCOLS.into_iter().filter(|&one| protocol.union(one) == protocol) {
+            for one in protocol.singles() {
                 ports.entry((port, one)).and_modify(|it| *it = role.max(*it)).or_insert(role);
             }
         }
@@ -127,14 +140,25 @@ impl RoutingTable {
     }
 
     /// Drops the older of two like entries. Beyond the limit it drops the oldest, and first those that no longer drain.
-    pub(crate) fn trim_former_ports(&mut self) {
+    /// Those that do drain are taken from the networks that have the most, and are returned.
+    pub(crate) fn trim_former_ports(&mut self) -> Vec<FormerPort> {
         let (ports, mut seen) = (&mut self.former_ports, BTreeSet::new());
         ports.reverse();
         ports.retain(|&FormerPort(port, protocol, vip, _)| seen.insert((port, protocol, vip)));
         ports.reverse();
         let excess = ports.len().saturating_sub(MAX_RETIRED_PORTS);
         ports.extract_if(.., |it| it.2.is_none()).take(excess).for_each(drop);
-        ports.drain(..ports.len().saturating_sub(MAX_RETIRED_PORTS));
+        // Each goes by how many newer ones its network has.
+        let mut counts = BTreeMap::new();
+        let newest_first = ports.drain(..).rev().enumerate();
+        let mut ranked = Vec::from_iter(newest_first.map(|(age, port)| {
+            (*counts.entry(port.0.0).and_modify(|newer| *newer += 1).or_insert(0_usize), age, port)
+        }));
+        ranked.sort_unstable();
+        let forgotten = ranked.split_off(ranked.len().min(MAX_RETIRED_PORTS));
+        ranked.sort_unstable_by_key(|&(_, age, _)| std::cmp::Reverse(age));
+        ports.extend(ranked.into_iter().map(|(.., port)| port));
+        forgotten.into_iter().map(|(.., port)| port).collect()
     }
 
     /// Notes which of them have no flows left after these removals.
