@@ -237,8 +237,8 @@ impl RoutingTable {
         let vips = self.retired_vips.iter().copied().chain(self.config.vips.iter().map(|vip| vip.address));
         let mut knows = self.knows.clone();
         knows.insert(self.identity.history, self.configured);
-        let renumbered = |&RemovedRoute(vni, prefix, mac, tenant): &_| {
-            RemovedRoute(vni, prefix, mac, ids.get(&tenant).copied().flatten())
+        let renumbered = |&RemovedRoute(vni, prefix, mac, tenant, shared_hop): &_| {
+            RemovedRoute(vni, prefix, mac, ids.get(&tenant).copied().flatten(), shared_hop)
         };
         let removed_routes = self.removed_routes.iter().map(renumbered).collect();
         Remains {

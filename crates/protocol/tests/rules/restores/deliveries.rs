@@ -52,11 +52,18 @@ fn forwards_to(cluster: &ClusterState) -> Option<&String> {
 
 /// For each of sixteen hosts on this side: the MAC address that gets its packets, and whether a frame from `mac` passes.
 fn deliveries(cluster: &ClusterState, side: Side, mac: u8) -> Vec<Option<([u8; 6], bool)>> {
-    let (routes, removed) =
-        (ferry_flows::Policy::of(&cluster.table).routes, RemovedRoutes::new(&cluster.table.removed_routes));
+    let (routes, removed) = (
+        ferry_flows::Policy::of(&cluster.table).routes,
+        RemovedRoutes::new(&cluster.table.removed_routes, &cluster.table.config.edge),
+    );
     let vni = cluster.table.config.edge.vni(side);
     let of_host = |host: IpAddr| {
-        let passes = !removed.has_sent(vni, [2, 0, 0, 0, 0, mac], || Some(host), &routes);
+        let passes = !removed.has_sent(
+            vni,
+            ([127, 0, 0, 7].into(), Some([2, 0, 0, 0, 0, mac])),
+            || Some(host),
+            &routes,
+        );
         Some((routes.longest(vni, host)?.1.mac, passes))
     };
     (0..16).map(|host| of_host([10, 0, 0, host].into())).collect()
