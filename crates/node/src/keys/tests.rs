@@ -305,3 +305,8 @@ fn nor_does_it_leave_a_later_node_out_of_the_next_rotation() {
     let certificate = read(&node.role.certificate_path(&authority.folder_of(node))).unwrap();
     assert_eq!(Contents::of_pem(&certificate).unwrap().generation, 2);
 }
+
+#[test]
+fn a_validity_that_overflows_is_an_error() {
+    assert!(parse_validity("18446744073709551615s 1000ms").is_err());
+}
