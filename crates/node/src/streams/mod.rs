@@ -9,6 +9,7 @@ mod connection;
 mod failure;
 pub mod frame;
 mod handshakes;
+mod late_answers;
 mod link;
 mod rekeying;
 mod target;
