@@ -12,12 +12,11 @@ In the other the second had been restored from the first's backup, on a network 
 The fix of [who-two-tiers](who-two-tiers.md) took any later tier for a successor, whose first slots end all flows. And it knew a tier by a number that a restore keeps.
 
 ## Fix
-A restored tier counts as another. Two tiers ran at once if both had slots at one time. A later tier that never names the port is left out, unless its logs show that it replaced one.
-
-A restored tier is still taken for the successor if the original's files end before it begins. Those files are the same as after a true loss and restore, so keep a drill's logs out of the archive.
+A restored tier counts as another. Two tiers ran at once if both had slots at one time. A later tier that never names the port speaks for it only if it has taken over a running worker.
+Otherwise a new tier's files are left out, and a restored one's make the answer uncertain, since they look the same after a drill as after a true loss. The first version of the fix believed those, and the independent test showed it.
 
 ## Cost
-After a tier has been stopped and a new one founded with new processes, the answer for a port that only the old one used is uncertain.
+After a tier has been replaced together with all its processes, the answer for a port that only the old one used is uncertain.
 
 ## Tests
 - `nor_do_those_of_a_new_tier_that_was_founded_after_the_last_copy` in `crates/node/src/nat_log/tests/files.rs`

@@ -57,30 +57,44 @@ impl Tiers {
         let own: BTreeSet<_> =
             self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers).collect();
         let mut foreign: BTreeSet<_> = own.iter().flat_map(|&&tier| self.beside(tier)).collect();
-        // The port's tier may still run, and its later files not have been copied yet.
-        let end = own.iter().filter_map(|tier| self.spans.get(tier)).map(|span| span.until).max();
-        let later = self.spans.iter().filter(|(_, span)| end.is_some_and(|end| end <= span.from));
-        foreign
-            .extend(later.filter(|(tier, span)| !self.is_successor(tier, span.from)).map(|(&tier, _)| tier));
+        foreign.extend(
+            self.later()
+                .filter(|&(tier, span)| !self.claims_to_succeed(tier, span.from))
+                .map(|(tier, _)| tier),
+        );
         foreign.retain(|tier| !own.contains(tier));
         let is_foreign =
             |file: &Origin| !foreign.is_empty() && !file.names_the_port && file.tiers.is_subset(&foreign);
         self.files.iter().map(is_foreign).collect()
     }
 
-    /// The lives of the tiers that ran beside another.
+    /// The lives of the tiers that ran beside another, or may have.
     pub fn mixed(&self) -> Vec<Gap> {
         self.spans
             .iter()
             .filter(|&(&tier, _)| self.beside(tier).next().is_some())
             .map(|(_, &span)| span)
+            .chain(self.later().map(|(_, span)| span))
             .collect()
     }
 
-    /// Whether a tier is seen to have replaced another: by how it `began`, or by having taken over a worker.
-    fn is_successor(&self, tier: &Identity, began: SystemTime) -> bool {
-        let mut files = self.files.iter().filter(|file| file.tiers.contains(tier));
-        files.any(|file| file.succeeded_at == Some(began) || file.tiers.len() > 1)
+    /// The tiers that began after the logs of the port's own end, and took over no worker. The port's tier may still
+    /// run, and its later files not have been copied yet.
+    fn later(&self) -> impl Iterator<Item = (Identity, Gap)> {
+        let own = self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers);
+        let end = own.filter_map(|tier| self.spans.get(tier)).map(|span| span.until).max();
+        self.spans.iter().map(|(&tier, &span)| (tier, span)).filter(move |&(tier, span)| {
+            end.is_some_and(|end| end < span.from) && self.files_of(tier).all(|file| file.tiers.len() == 1)
+        })
+    }
+
+    /// Whether it `began` as one does that is restored, or founded over another.
+    fn claims_to_succeed(&self, tier: Identity, began: SystemTime) -> bool {
+        self.files_of(tier).any(|file| file.succeeded_at == Some(began))
+    }
+
+    fn files_of(&self, tier: Identity) -> impl Iterator<Item = &Origin> {
+        self.files.iter().filter(move |file| file.tiers.contains(&tier))
     }
 
     fn beside(&self, tier: Identity) -> impl Iterator<Item = Identity> {

@@ -129,8 +129,10 @@ fn nor_do_those_of_a_tier_that_was_restored_beside_its_original() {
     let (east, identity) =
         (files_of_tier(1, 1, false, &[(10, opened(1))]), Identity { history: 9, ..Identity::at_founding(1) });
     let took = Entry::Took { identity, epoch: Epoch(5), slots: vec![SLOT], inherited: true };
-    let drill = file(&[(50, took), (900, Entry::Alive)]);
+    let drill = file(&[(50, took.clone()), (900, Entry::Alive)]);
     assert_eq!(ask(&[&east[0], &east[1], &drill], 500), "1 10.. Unknown");
+    let after_the_last_copy = file(&[(1000, took), (1900, Entry::Alive)]);
+    assert!(ask(&[&east[0], &east[1], &after_the_last_copy], 1500).contains("gap"));
 }
 
 /// Not even root can read a folder whose path is too long.
