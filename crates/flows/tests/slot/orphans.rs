@@ -340,3 +340,14 @@ fn and_beside_forged_ones_too_while_all_have_room() {
 fn clients_are_let_in_beside_more_orphans_than_the_slot_has_ports() {
     assert!(clients_let_in_beside_forged(70_000, 1, 300) > 0, "nobody was let in");
 }
+
+#[test]
+fn a_stray_is_no_orphan_once_the_quarantine_is_over_though_the_next_owner_has_yet_to_hear_a_switch() {
+    let (config, mut successor) = (config(1), Tier::successor(&config(1)));
+    successor.wait(config.timeouts.udp * 2);
+    successor.expire();
+    let mut next = moved(successor, &config, Duration::ZERO);
+    next.cx.lag = Duration::MAX;
+    next.send(Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
+    next.maps(&udp(TENANT, SERVER));
+}
