@@ -79,6 +79,10 @@ impl Holders {
         self.follow_vips(now, table);
     }
 
+    pub fn has_table(&self) -> bool {
+        self.version > 0
+    }
+
     fn follow_routes(&mut self, now: Time, table: &RoutingTable, tenants: &Tenants) {
         let edge = &table.config.edge;
         let of_default = edge.routes.iter().filter(|route| route.side != Side::Outside);

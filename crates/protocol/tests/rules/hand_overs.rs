@@ -233,6 +233,29 @@ fn a_packet_that_waits_for_its_worker_during_a_hand_over_opens_no_flow_on_either
 }
 
 #[test]
+fn a_worker_that_starts_after_a_hand_over_drops_only_what_its_switch_accepted_before_that() {
+    for ((side, vni), holder) in SIDES.into_iter().flat_map(|side| [(side, OLD), (side, NEW)]) {
+        let [before, after] = nested(side);
+        let mut bench = Bench::new(&before);
+        bench.loses_bundles = true;
+        if holder == OLD {
+            bench.open(OLD, vni, HOST);
+        }
+        bench.change(&after, &EVERYONE);
+        bench.run(30);
+        if holder == NEW {
+            bench.open(NEW, vni, HOST);
+        }
+        bench.worker = Worker::new(A, applicant(0), 1, [0; 32]);
+        bench.tell(&EVERYONE);
+        bench.loses_bundles = false;
+        let left = bench.run(200).len();
+        let dropped = bench.worker.counters().iter().any(|it| it.reason == Some("changed_hands"));
+        assert_eq!((left, dropped), if holder == NEW { (1, false) } else { (0, true) }, "{side}");
+    }
+}
+
+#[test]
 fn a_worker_that_lacks_a_hand_over_gets_no_packet_of_the_next_holder() {
     for (side, vni) in SIDES {
         let [before, after] = nested(side);
