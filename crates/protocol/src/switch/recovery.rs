@@ -23,7 +23,7 @@ use ferry_wire::datagram::{Header, Malformed, read_value, write_process};
 use ferry_wire::event::Event;
 use ferry_wire::table::{Applicant, RoutingTable};
 use ferry_wire::witness::TableFile;
-use ferry_wire::{Identity, Incarnation, NodeId, Owner, SwitchId, Time, WorkerId};
+use ferry_wire::{Incarnation, NodeId, Owner, SwitchId, Time, WorkerId};
 
 use super::catch_up::Ask;
 use super::table_store::TableStore;
@@ -244,14 +244,18 @@ impl Switch {
         }
     }
 
-    /// The leader `of` another history has spoken. An operator who stops a tier may restart a switch before the last
-    /// instance, so that it recovers. Once those workers are gone it joins the new tier, as a later restart would have.
-    pub(super) fn abandon_stopped_tier(&mut self, now: Time, of: Identity) {
-        let is_another_tier = of != Identity::default() && of.tier != self.membership.identity().tier;
-        let is_left_over = |life: &Life| {
-            !life.has_caught_up && life.links.iter().all(|link| now - link.asked_at > life.timing.lease)
-        };
-        if is_another_tier && self.life.as_ref().is_some_and(is_left_over) {
+    /// The owners of its slots, if the switch has recovered and no worker asks it for a lease any more.
+    pub(super) fn silent_owners(&self, now: Time) -> Option<Vec<WorkerId>> {
+        let life = self.life.as_ref().filter(|life| !life.has_caught_up)?;
+        let owners = life.links.iter().filter(|link| link.slots > 0 && link.address.is_some());
+        let hears_none = life.links.iter().all(|link| now - link.asked_at > life.timing.lease);
+        hears_none.then(|| owners.map(|link| link.owner.worker).collect())
+    }
+
+    /// An operator who stops a tier may restart a switch before the last instance, so that it recovers. Once those workers
+    /// have joined another tier it follows them, as a later restart would have. Their silence alone may be a partition.
+    pub(super) fn abandon_stopped_tier(&mut self, now: Time) {
+        if self.silent_owners(now).is_some() {
             self.membership.end_life(now);
             self.drop_life();
         }

@@ -507,9 +507,7 @@ fn a_survivor_that_is_heard_only_after_the_slots_are_dealt_out_is_compared_too()
     script.end();
 }
 
-// Known issue: journal/bugs/recovered-switch-leaves.md
 #[test]
-#[should_panic(expected = "the tier stays down (recovered: true)")]
 fn a_recovered_switch_stays_though_it_is_cut_off_from_its_workers_for_three_seconds() {
     for recovers in [false, true] {
         let mut script = Script::new();
