@@ -352,6 +352,9 @@ pub struct Head {
     pub deaf: bool,
     /// The leader hears a foreign node, and no slot has been dealt out. If only a follower does, that takes over.
     pub wary: bool,
+    /// The leader misses most instances. A follower that hears them and the switches takes over. Since format 8.
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub misses_instances: bool,
     /// The active [format](crate::format), once there is a tier. A build that does not speak it reads no further.
     pub format: Option<u8>,
 }

@@ -361,9 +361,7 @@ fn a_worker_keeps_its_flows_while_most_witnesses_cannot_write() {
     script.stall_disks(&[0, 1], s(10)).unplug(&[A], ms(3500)).keeps_every_flow(s(14));
 }
 
-// Known issue: journal/bugs/blind-leader.md
 #[test]
-#[should_panic(expected = "nobody has taken over")]
 fn a_leader_that_hears_no_instance_gives_way_to_a_follower_that_does() {
     let mut script = tier(2, 1);
     script.now(&[LEADER], cut(&[A, B, C]), FOR_GOOD).wait(s(4));
