@@ -13,7 +13,7 @@ An unheard instance must keep its slots, so it stayed in the plan, which then ga
 ## Fix
 The instance keeps what it has and gets no more, unless it is the only place for flows that would die with a leaving instance. Once it is heard again, the leader checks the balance.
 
-The rule was at first left out after a SIGTERM, because seed 1000002112 then took another course and refused a UDP flow after the quarantine, which looked like [late-orphan](late-orphan.md).
+The rule was at first left out after a SIGTERM, because seed 1000002112 then took another course and refused a UDP flow after the quarantine, which looked like [late-orphan](late-orphan.md). It was traced to [stray-after-move](stray-after-move.md).
 
 ## Cost
 A drain is refused if the only other instance that serves is out of reach.
