@@ -2,10 +2,10 @@
 
 use std::net::SocketAddr;
 
-use ferry_protocol::ClusterState;
+use ferry_protocol::{ClusterState, Coordinator};
 use ferry_wire::api::{ChangeTerms, Killed, Request, Response};
 use ferry_wire::config::{Patch, Vip, VipEdit, VipProtocol};
-use ferry_wire::log::Record;
+use ferry_wire::log::{self, Record, Reply};
 use ferry_wire::removal::Removal;
 use ferry_wire::tenant::TenantEdit;
 
@@ -290,5 +290,54 @@ fn a_drain_lasts_its_time_although_the_leaders_clock_is_set_before_it_or_during_
         assert!(!run(&mut bench, before * HOUR_US, ms(1000)));
         assert!(!run(&mut bench, during * HOUR_US + 1_000_000, ms(500)));
         assert!(run(&mut bench, during * HOUR_US + 1_500_000, ms(1500)));
+    }
+}
+
+/// Sends a request twice, beside a log that takes a second to refuse a configuration as too large. Gives the second answer.
+fn repeat_after_slow_refusal(
+    tier: &mut Tier,
+    coordinator: &mut Coordinator,
+    request: &Request,
+) -> Option<Response> {
+    let mut answers = Vec::new();
+    for turn in 0..60 {
+        if [20, 40].contains(&turn) {
+            coordinator.handle_request(tier.now, turn, request.clone());
+        }
+        tier.now = tier.now + ms(100);
+        let out = tier.poll(coordinator);
+        answers.extend(out.responses);
+        let is_large = |it: &Record| matches!(it, Record::Founded { .. } | Record::Configured { .. });
+        let reply = match out.log {
+            Some(log::Request::Write { batch: Some(batch), .. }) if batch.records.iter().any(is_large) => {
+                tier.now = tier.now + ms(1000);
+                answers.extend(tier.poll(coordinator).responses);
+                Reply::TooLarge
+            }
+            Some(log::Request::Write { .. }) => Reply::Written,
+            Some(log::Request::Read { .. }) => {
+                Reply::Read { head: log::Head::default(), snapshot: None, batches: Vec::new() }
+            }
+            None => continue,
+        };
+        coordinator.handle_log(tier.now, reply);
+    }
+    answers.into_iter().find(|it| it.0 == 40).map(|it| it.1)
+}
+
+#[test]
+fn a_configuration_that_the_log_is_slow_to_call_too_large_is_refused_all_the_same() {
+    let (Bench { mut tier, coordinator, .. }, key) = (in_format(8), Some("large".to_string()));
+    let config = ferry_wire::Config { mtu: 4000, ..tier.cluster.config().clone() }.into();
+    let change = Request::Configure { config, terms: ChangeTerms::forced(), key: key.clone() };
+    let (config, old_tier) = (Box::default(), ferry_wire::api::OldTier::None);
+    let init = Request::Init { config, old_tier, old_timeouts: Default::default(), random: [1, 2, 3], key };
+    let founder = Coordinator::new(ferry_wire::CoordinatorId(0), 1, tier.now, 0);
+    for (mut coordinator, request) in [(coordinator, change), (founder, init)] {
+        let answer = repeat_after_slow_refusal(&mut tier, &mut coordinator, &request);
+        assert!(
+            matches!(&answer, Some(Response::Rejected(why)) if why.contains("smaller steps")),
+            "{answer:?}"
+        );
     }
 }
