@@ -20,3 +20,4 @@ A table does not say whether a change waits. One that waited only for a new peer
 
 ## Tests
 - `a_move_of_backends_that_waited_at_the_backup_comes_back_unless_it_was_undone` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`

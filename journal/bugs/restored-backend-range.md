@@ -18,3 +18,4 @@ A route to backends that has been removed since the backup, or has moved to anot
 
 ## Tests
 - `a_range_of_backends_does_not_go_back_to_its_old_mac` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -18,3 +18,4 @@ None is known.
 
 ## Tests
 - `a_forward_does_not_come_back_on_an_address_that_is_now_another_tenants` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -155,6 +155,14 @@ impl Config {
         all
     }
 
+    fn macs_of_routes(&self) -> BTreeMap<(u32, IpNet), [u8; 6]> {
+        let unnamed = self.edge.routes.iter().map(|it| ((self.edge.vni(it.side), it.prefix.trunc()), it.mac));
+        let named = self.tenants.iter().flat_map(|named| {
+            named.tenant.routes.iter().map(|it| ((named.tenant.vni, it.prefix.trunc()), it.mac))
+        });
+        unnamed.chain(named).collect()
+    }
+
     /// A digest of each holding, by which [`Self::holdings_since`] finds the later ones.
     pub fn holding_digests(&self) -> BTreeSet<u64> {
         self.holdings().iter().map(digest).collect()
@@ -237,10 +245,13 @@ impl RoutingTable {
         let vips = self.retired_vips.iter().copied().chain(self.config.vips.iter().map(|vip| vip.address));
         let mut knows = self.knows.clone();
         knows.insert(self.identity.history, self.configured);
-        let renumbered = |&RemovedRoute(vni, prefix, mac, tenant, shared_hop): &_| {
-            RemovedRoute(vni, prefix, mac, ids.get(&tenant).copied().flatten(), shared_hop)
+        let macs = self.config.macs_of_routes();
+        let inherited = |&RemovedRoute(vni, prefix, mac, tenant, shared_hop, noted): &_| {
+            let present = supernets(prefix.trunc()).find_map(|it| Some((it, *macs.get(&(vni, it))?)));
+            let wider = present.filter(|it| it.0 != prefix.trunc()).map(|(_, mac)| mac);
+            RemovedRoute(vni, prefix, mac, ids.get(&tenant).copied().flatten(), shared_hop, wider.or(noted))
         };
-        let removed_routes = self.removed_routes.iter().map(renumbered).collect();
+        let removed_routes = self.removed_routes.iter().map(inherited).collect();
         Remains {
             knows,
             left_out: left_out.collect(),
@@ -263,13 +274,23 @@ impl RoutingTable {
         self.retired_vips.extend(remains.vips.iter().filter(|&&vip| known.insert(vip)).take(room));
         self.former_ports.extend(&remains.ports);
         self.trim_former_ports();
-        let (routes, later) =
-            (&mut self.removed_routes, foldhash::HashSet::from_iter(&remains.removed_routes));
-        routes.retain(|it| !later.contains(it));
-        routes.extend(&remains.removed_routes);
-        routes.drain(..routes.len().saturating_sub(MAX_REMOVED_ROUTES));
+        inherit_removed_routes(&mut self.removed_routes, &remains.removed_routes);
         self.configured = self.version;
     }
+}
+
+/// Those that a restore has just cut may lie within one of the survivor's, and then have the same wider route.
+fn inherit_removed_routes(ours: &mut Vec<RemovedRoute>, theirs: &[RemovedRoute]) {
+    let entry =
+        |&RemovedRoute(vni, prefix, mac, .., wider): &RemovedRoute| ((vni, prefix.trunc(), mac), wider);
+    let noted = BTreeMap::from_iter(theirs.iter().map(entry));
+    ours.retain(|it| !noted.contains_key(&entry(it).0));
+    for RemovedRoute(vni, prefix, mac, .., wider) in ours.iter_mut() {
+        let around = supernets(prefix.trunc()).find_map(|it| noted.get(&(*vni, it, *mac)));
+        *wider = around.copied().flatten().or(*wider);
+    }
+    ours.extend(theirs);
+    ours.drain(..ours.len().saturating_sub(MAX_REMOVED_ROUTES));
 }
 
 impl Remains {

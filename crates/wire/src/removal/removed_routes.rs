@@ -22,6 +22,9 @@ pub const MAX_REMOVED_ROUTES: usize = 4096;
 
 /// A VNI, a prefix, the MAC address that the route led to, its tenant if that has a name, and whether
 /// it shared a next hop with a wider route.
+///
+/// A restore adds the MAC address of the wider route that had these hosts in the lost history. It may cut that route into parts
+/// which are no wider than this one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RemovedRoute(
     pub u32,
@@ -29,6 +32,7 @@ pub struct RemovedRoute(
     pub [u8; 6],
     #[serde(default)] pub Option<TenantId>,
     #[serde(default)] pub bool,
+    #[serde(default)] pub Option<[u8; 6]>,
 );
 
 /// Adds to `all` the routes of `old` whose hosts these removals take away. Of one that `new` still has, it adds only those hosts.
@@ -46,12 +50,12 @@ pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, 
         routes(new, &vnis)
             .flat_map(|((_, it), via)| via.iter().map(move |hop| (it.0, it.1.trunc(), hop.ip()))),
     );
-    for (entry @ (Network(network), RemovedRoute(vni, prefix, mac, tenant, _)), via) in routes(old, &vnis) {
+    for (entry @ (Network(network), RemovedRoute(vni, prefix, mac, tenant, ..)), via) in routes(old, &vnis) {
         let Some(lost) = lost.trie(network) else { continue };
         let removed = |hosts: IpNet| {
             let mut wider = std::iter::successors(prefix.supernet(), IpNet::supernet);
             let shares_hop = wider.any(|it| via.iter().any(|hop| hops.contains(&(vni, it, hop.ip()))));
-            RemovedRoute(vni, hosts, mac, tenant, shares_hop)
+            RemovedRoute(vni, hosts, mac, tenant, shares_hop, None)
         };
         let mut parts = lost.children(&prefix).map(|(part, _)| removed(part));
         // A narrower route that stays may hide part of the range.
@@ -71,7 +75,7 @@ fn routes<'a>(
 ) -> impl Iterator<Item = ((Network, RemovedRoute), &'a [SocketAddr])> {
     let unnamed = config.edge.routes.iter().map(|it| {
         (
-            (it.side.into(), RemovedRoute(config.edge.vni(it.side), it.prefix, it.mac, None, false)),
+            (it.side.into(), RemovedRoute(config.edge.vni(it.side), it.prefix, it.mac, None, false, None)),
             &it.via[..],
         )
     });
@@ -79,7 +83,10 @@ fn routes<'a>(
     unnamed.chain(named.flat_map(|named| {
         named.tenant.routes.iter().map(|it| {
             (
-                (named.id.into(), RemovedRoute(named.tenant.vni, it.prefix, it.mac, Some(named.id), false)),
+                (
+                    named.id.into(),
+                    RemovedRoute(named.tenant.vni, it.prefix, it.mac, Some(named.id), false, None),
+                ),
                 &it.via[..],
             )
         })
@@ -91,7 +98,7 @@ fn routes<'a>(
 pub struct RemovedRoutes {
     /// For each VNI and MAC address, the number of its table. None stands for edge bundles.
     tables: HashMap<(u32, Option<[u8; 6]>), u32>,
-    prefixes: PrefixTables<(Option<Network>, [u8; 6])>,
+    prefixes: PrefixTables<RemovedRoute>,
     /// The VNI, the prefix and each next hop of `edge.routes`.
     hops: HashSet<(u32, IpNet, IpAddr)>,
     /// Who may speak for whom by `speaks_for` alone.
@@ -109,11 +116,11 @@ impl RemovedRoutes {
             let (vni, prefix) = (edge.vni(route.side), route.prefix.trunc());
             all.hops.extend(route.via.iter().map(|hop| (vni, prefix, hop.ip().to_canonical())));
         }
-        for &RemovedRoute(vni, prefix, mac, tenant, shared_hop) in routes {
+        for &route @ RemovedRoute(vni, prefix, mac, _, shared_hop, _) in routes {
             for source in [Some(mac)].into_iter().chain(shared_hop.then_some(None)) {
                 let number = all.tables.len() as u32;
                 let table = *all.tables.entry((vni, source)).or_insert(number);
-                all.prefixes.set(table, prefix, Some((tenant.map(Network::from), mac)));
+                all.prefixes.set(table, prefix, Some(route));
             }
         }
         all
@@ -139,10 +146,10 @@ impl RemovedRoutes {
             return false;
         };
         let both = self.prefixes.longest(table, host).zip(routes.longest(vni, host));
-        both.is_some_and(|((removed, &(former, mac)), (present, target))| {
-            let is_wider = present.prefix_len() < removed.prefix_len();
+        both.is_some_and(|((removed, &RemovedRoute(_, _, mac, former, _, wider)), (present, target))| {
+            let is_wider = present.prefix_len() < removed.prefix_len() || wider == Some(target.mac);
             target.mac != mac
-                && former != Some(target.network)
+                && former.map(Network::from) != Some(target.network)
                 && (is_wider
                     || self.is_only_wider_hop(peer.to_canonical(), (vni, present), target.network, host))
         })

@@ -6,10 +6,13 @@ use ferry_protocol::ClusterState;
 use ferry_wire::config::{Backend, Route, Vip};
 use ferry_wire::log::Record;
 use ferry_wire::removal::removed_routes::RemovedRoutes;
+use ferry_wire::sources::Sources;
 use ferry_wire::tenant::Tenant;
 use ferry_wire::{Config, Side};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
-use super::comparisons::{edit, founded, restore, route, set, tenant, told};
+use super::comparisons::{change_at_random, edit, founded, restore, route, set, tenant, told};
 
 const OWN: Ipv4Addr = Ipv4Addr::new(192, 0, 2, 7);
 
@@ -57,13 +60,12 @@ fn deliveries(cluster: &ClusterState, side: Side, mac: u8) -> Vec<Option<([u8; 6
         RemovedRoutes::new(&cluster.table.removed_routes, &cluster.table.config.edge),
     );
     let vni = cluster.table.config.edge.vni(side);
+    let (peer, sources) = ([127, 0, 0, 7].into(), Sources::new(&cluster.table.config.edge, &[]));
     let of_host = |host: IpAddr| {
-        let passes = !removed.has_sent(
-            vni,
-            ([127, 0, 0, 7].into(), Some([2, 0, 0, 0, 0, mac])),
-            || Some(host),
-            &routes,
-        );
+        // Every tenant is behind this peer.
+        let is_admitted = side == Side::Tenants || sources.behind(peer).admits_host(side, host);
+        let passes =
+            is_admitted && !removed.has_sent(vni, (peer, Some([2, 0, 0, 0, 0, mac])), || Some(host), &routes);
         Some((routes.longest(vni, host)?.1.mac, passes))
     };
     (0..16).map(|host| of_host([10, 0, 0, host].into())).collect()
@@ -122,4 +124,59 @@ fn a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route(
     set(&mut lost, "beta", None);
     let restored = restore(&backup, &lost);
     assert_eq!([1, 7].map(|mac| deliveries(&restored, Side::Tenants, mac)[5].unwrap().1), [true, false]);
+}
+
+/// Changes a tenant's routes, hands an address over, or begins a change of the backends' routes and the VIPs.
+fn change_anything(cluster: &mut ClusterState, random: &mut SmallRng) {
+    cluster.apply(&Record::Spread, 0);
+    match random.random_range(0..5) {
+        0 => hand_over_address(cluster, random.random_range(0..2), random.random()),
+        1 => begin(cluster, |config| {
+            config.edge.routes.retain(|it| it.side != Side::Backends);
+            for _ in 0..random.random_range(1..4) {
+                let prefix = format!("10.0.0.{}/{}", random.random_range(0..16), random.random_range(28..32));
+                let (mac, hop) = (random.random_range(1..3), random.random_range(7..10));
+                config.edge.routes.push(backends_route(&prefix, mac, hop));
+            }
+            config.vips.retain(|it| it.tenant.is_some());
+            for number in 1..3 {
+                let hosts = [random.random_range(1..4), random.random_range(4..7)];
+                config.vips.push(vip([198, 51, 100, number], &hosts));
+            }
+        }),
+        _ => change_at_random(cluster, random),
+    }
+}
+
+#[test]
+fn in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change() {
+    let [mut waiting, mut refused, mut closed] = [0; 3];
+    for seed in 0..200 {
+        let (mut random, mut lost, mut backups) = (SmallRng::seed_from_u64(seed), founded(""), Vec::new());
+        edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/28", 1).into()]);
+        for step in 0..12 {
+            change_anything(&mut lost, &mut random);
+            let backup = lost.clone();
+            set(&mut lost, &format!("idle{step}"), tenant(100 + step, &[]));
+            assert_eq!(restore(&backup, &lost).config(), backup.config(), "seed {seed}, step {step}");
+            waiting += usize::from(lost.table.config != *lost.config());
+            backups.push(backup);
+        }
+        lost.apply(&Record::Spread, 0);
+        let owner = lost.config().tenants.iter().find(|it| it.tenant.public == [OWN]).map(|it| &it.name);
+        for (step, backup) in backups.iter().enumerate() {
+            let restored = restore(backup, &lost);
+            assert!([None, owner].contains(&forwards_to(&restored)), "seed {seed}, step {step}");
+            closed += usize::from(forwards_to(&restored) != forwards_to(backup));
+            for (side, mac) in [(Side::Tenants, 7), (Side::Tenants, 2), (Side::Backends, 2)] {
+                let [was, is] = [&lost, &restored].map(|it| deliveries(it, side, mac));
+                for (was, (to, passes)) in was.into_iter().zip(is).filter_map(|(was, is)| Some((was, is?))) {
+                    let is_right = was.is_some_and(|was| was.0 == to && (was.1 || !passes));
+                    assert!(is_right, "seed {seed}, step {step}, {side:?}: {was:?}, then {to:?}, {passes}");
+                    refused += usize::from(!passes);
+                }
+            }
+        }
+    }
+    assert!(waiting > 100 && refused > 100 && closed > 100, "{waiting}, {refused}, {closed}");
 }

@@ -109,7 +109,7 @@ impl ClusterState {
         let unnamed = edge.routes.iter().filter(|it| edge.vni(it.side) == vni).map(|it| it.prefix);
         let own = tenants.get(name).map(|it| it.id);
         let removed = self.table.removed_routes.iter();
-        let removed = removed.filter_map(|&RemovedRoute(of, prefix, _, tenant, _)| {
+        let removed = removed.filter_map(|&RemovedRoute(of, prefix, _, tenant, ..)| {
             (of == vni && tenant != own).then_some(prefix)
         });
         let all = named.flat_map(|it| &it.tenant.routes).map(|it| it.prefix).chain(unnamed).chain(removed);
