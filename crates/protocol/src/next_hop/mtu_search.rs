@@ -233,8 +233,11 @@ mod tests {
     #[test]
     fn another_workers_figure_does_not_lower_a_size_that_has_been_confirmed() {
         let mut search = MtuSearch::new(1500);
-        search.note_echo(Time::ZERO, 1, false);
-        search.note_answer(1);
+        for (second, bytes) in [(0, 1280), (1, 1500)] {
+            let probe = search.note_echo(Time::ZERO + Duration::from_secs(second), second, false);
+            assert_eq!(probe, Some(bytes));
+            search.note_answer(second);
+        }
         search.note_found_elsewhere(1400);
         assert_eq!(search.mtu(), 1500);
     }
