@@ -1,7 +1,6 @@
 //! The endpoints that look at slots and flows. A viewer may use all but the one that kills.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode};
@@ -19,10 +18,11 @@ use super::failure::{Failure, NotLeading};
 use super::routes::{Answer, Body, Keyed, ask, key};
 use super::server::Asker;
 use super::survey::{kill_once, survey};
+use crate::streams::Target;
 
 /// The addresses of all the coordinators' APIs.
 #[derive(Clone)]
-pub struct Coordinators(pub Arc<[SocketAddr]>);
+pub struct Coordinators(pub Arc<[Target]>);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -36,7 +36,7 @@ use self::frame::{Hello, MAX_FRAME_BYTES};
 use self::handshakes::{Dial, Handshakes, Outcome};
 use self::link::{Dialing, Link, Name, Open, Origin};
 use self::rekeying::{REPORT, Rekeying};
-use self::target::Target;
+pub use self::target::Target;
 use crate::counters::Tally;
 use crate::keys::Keys;
 use crate::sys;
