@@ -436,9 +436,7 @@ fn two_tenants_hairpinned_fragments_are_not_joined() {
     assert_hairpinned_fragments_are_not_joined(|customer| vec![customer; 1420]);
 }
 
-// Known issue: journal/bugs/hairpin-fragments-mix.md
 #[test]
-#[should_panic(expected = "two tenants' fragments were joined")]
 fn nor_are_they_if_their_bytes_have_the_same_sum() {
     assert_hairpinned_fragments_are_not_joined(|customer| [customer, 0, 100 - customer, 0].repeat(355));
 }
