@@ -14,8 +14,12 @@ The leader had lost it too, because a dial of a coordinator was abandoned after 
 ## Fix
 A switch also counts a worker as leased if the switch's answers reach it and over 250 ms of its lease are left.
 
+An abandoned dial's socket is kept for 550 ms more. If it is answered after all, the next dial waits 950 ms. A limit that grew with each failure would have slowed every return from a cut.
+With a round trip of 440 ms an instance was still out of the leader's reach 12 s after a cut, and is now back. Beyond 950 ms it still cannot connect.
+
 ## Cost
 Such an instance now keeps its slots and serves slowly. One that the leader still heard used to be emptied, as if it were cut off from the switches.
 
 ## Tests
 - `nor_if_it_is_cut_off_from_the_coordinators_too` in `crates/sim/tests/races/leases.rs`
+- `only_the_dial_after_a_late_answer_waits_longer` in `crates/node/src/streams/late_answers.rs`
