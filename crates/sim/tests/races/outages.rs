@@ -368,3 +368,17 @@ fn a_leader_that_hears_no_instance_gives_way_to_a_follower_that_does() {
     assert_eq!(script.begin(Goal::Scale(3)).wait(s(2)).serving(), [0, 1, 2], "nobody has taken over");
     script.end();
 }
+
+/// The witnesses take over a second to store the successors, at each phase of the tests of their disks.
+#[test]
+fn slow_disks_depose_no_leader_that_has_yet_to_tell_of_successors() {
+    for phase in (0..1250).step_by(125) {
+        let mut script = Script::silent(ferry_sim::Setup::plain(1), 0);
+        let placed = script.wait(s(3) + ms(phase)).now(&[A], Harm::Crash, FOR_GOOD).world.cluster().placed;
+        while script.wait(Duration::from_micros(10)).world.cluster().placed == placed {}
+        let terms = |script: &Script| COORDINATORS.map(|it| script.counter(it, "term"));
+        let before = terms(&script);
+        script.stall_disks(&[0, 1, 2], ms(1300)).run_on(s(3));
+        assert_eq!((script.servers(0), terms(&script)), (vec![B], before));
+    }
+}

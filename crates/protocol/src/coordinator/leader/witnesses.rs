@@ -144,6 +144,14 @@ impl Witnesses {
             .is_none_or(|set| set.is_empty() || set.iter().filter(runs).count() > set.len() / 2)
     }
 
+    /// Whether most witnesses have just shown that they hear this leader. What has not reached them then waits only for their disks.
+    pub fn have_just_answered(&self, now: Time, cluster: &ClusterState) -> bool {
+        cluster.has_most_witnesses(|id| {
+            let asked_at = self.switches.get(&id).and_then(Contact::position_told_at);
+            asked_at.is_some_and(|at| now - at < cluster.timing().lease_round())
+        })
+    }
+
     /// Takes an answer whose position, if it has one, the log has passed.
     pub fn handle_answer(&mut self, context: &LeaderContext, from: SwitchId, answer: Stored) {
         // Another process may have been started with the same id. It has another disk.
