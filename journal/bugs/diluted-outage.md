@@ -12,6 +12,8 @@ A switch compared the silent instances with those that served at the moment. Thr
 
 ## Fix
 An outage goes on while it is one among the instances as they were when it began.
+An independent test then scaled 0.2 s after the cut, before any switch saw the outage. So an instance that was a spare within the last lease also counts as one.
+A switch keeps this only in memory, which leaves [diluted-by-restart](diluted-by-restart.md).
 
 ## Cost
 If those instances have really died, filling spares no longer shortens the 30 s.
@@ -19,3 +21,4 @@ If those instances have really died, filling spares no longer shortens the 30 s.
 ## Tests
 - `a_scale_during_an_outage_fences_nobody` in `crates/sim/tests/races/outages.rs`
 - `filling_a_spare_does_not_end_the_wait_for_an_outage` in `crates/protocol/src/outage/missing.rs`
+- `nor_does_one_that_is_filled_before_the_outage_shows` in `crates/protocol/src/outage/missing.rs`

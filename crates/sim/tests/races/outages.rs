@@ -343,6 +343,16 @@ fn a_scale_during_an_outage_fences_nobody() {
     script.end();
 }
 
+// Known issue: journal/bugs/diluted-by-restart.md
+#[test]
+#[should_panic(expected = "log: fenced")]
+fn nor_does_a_scale_after_which_most_switches_restart() {
+    let mut script = tier(5, 1);
+    script.unplug(&workers(0..3), s(22)).wait(s(4)).begin(Goal::Scale(6)).wait(s(2));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2)).now(&SWITCHES[1..2], Harm::Crash, ms(100));
+    script.expect_of(&["fenced"], s(20), &[]);
+}
+
 /// TCP backs off all through the gap, so the leader hears nothing between the cuts.
 #[test]
 fn an_instance_that_is_cut_off_twice_for_a_second_and_a_half_keeps_its_flows() {
