@@ -27,7 +27,7 @@ Two more rules cover a rewound log that is led for a moment, before the coordina
 And no switch revives a worker whose table is no newer, and that has yet inherited from an owner whose fence it lacks. [What is left](witness-gaps.md) takes a partition as well.
 
 ## Cost
-With no leader and a silent worker, a switch renews leases after 1.1 s and is ready after 2.8 s, where both took 0.65 s. It stays unready while it hears neither most instances nor one with a lease. A worker encodes its table on its packet thread, once, if a switch needs it.
+With no leader and a silent worker, a switch is ready after 2.8 s, where that took 0.65 s. It stays unready while it hears neither most instances nor one with a lease. A worker encodes its table on its packet thread, once, if a switch needs it.
 A switch whose file lacks a configuration still waits for a leader, as before. So if that has changed since the snapshots, all traffic stops until the log is restored. To take it from the workers was tried, and worked in a race.
 It was undone because in seed 2334 such a switch then carried a repeated SYN that was reset, probably for a backend whose return the witnesses had not stored.
 A lease that has lapsed is revived no sooner than 1.1 s after the switch's start. A request for a lease is up to 23 bytes longer if its switch is silent or has recovered.

@@ -209,7 +209,7 @@ impl Switch {
             }
             (_, Some(life)) => {
                 life.is_current = life.is_current || self.catch_up.is_complete(now, self.membership.table());
-                life.may_renew = life.may_renew || self.catch_up.may_renew(now, self.membership.table());
+                life.may_renew = !self.catch_up.is_behind(self.membership.table());
                 return self.catch_up.poll(now, self.membership.table(), self.membership.applicant(), out);
             }
             _ => {}
@@ -236,7 +236,7 @@ impl Switch {
             let is_current = self.catch_up.is_complete(now, self.membership.table());
             let life =
                 self.life.insert(Life::new(self.id, incarnation, lifeless_since, now, &self.membership));
-            life.is_current = is_current;
+            (life.is_current, life.may_renew) = (is_current, true);
             // By then a worker that the file lacks has missed an answer of the last process, and has asked again.
             life.renewals.revives_from =
                 lifeless_since + life.timing.lease_round() * 2 + life.timing.report() / 2;

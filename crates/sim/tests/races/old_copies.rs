@@ -173,6 +173,26 @@ fn a_dead_instance_delays_a_recovery_by_a_lease_and_no_more() {
     assert!((0..3).all(|id| passes_through(&mut script, id, 0)));
 }
 
+/// No lease that lapsed could be revived.
+#[test]
+fn a_dead_spare_does_not_keep_a_restarted_switch_from_renewing_in_time() {
+    for phase in (0..500).step_by(100) {
+        let mut script = idle_tier();
+        script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).now(&[C, SWITCHES[2]], Harm::Crash, FOR_GOOD);
+        script.wait(s(3) + ms(phase)).now(&SWITCHES[..1], Harm::Crash, ms(600)).wait(s(5));
+        assert_eq!(script.servers(0), [A]);
+    }
+}
+
+#[test]
+fn recovered_switches_are_ready_once_a_leader_has_revived_the_only_instance_that_is_left() {
+    let mut script = idle_tier();
+    script.now(&[B, C], Harm::Crash, FOR_GOOD).now(&SWITCHES, Harm::Crash, s(3));
+    let version = script.now(&COORDINATORS, Harm::Crash, s(7)).wait(ms(8500)).world.cluster().table.version;
+    assert_eq!((script.servers(0), script.counter(SWITCHES[0], "table_version")), (vec![A], version));
+    assert!((0..3).all(|id| script.world.is_ready(SwitchId(id))));
+}
+
 /// The log would go on saying that it speaks the newer format.
 #[test]
 fn a_build_that_was_rolled_back_does_not_take_the_place_of_the_newer_one() {
