@@ -124,6 +124,7 @@ impl Tier {
         let RoutingTable { version, digest, .. } = self.cluster.table;
         News::Switch {
             formats: None,
+            is_disk_stalled: false,
             version,
             digest,
             awaited: Vec::new(),

@@ -101,6 +101,7 @@ impl Bench {
         for &switch in switches {
             let news = News::Switch {
                 formats: None,
+                is_disk_stalled: false,
                 version,
                 digest,
                 awaited: Vec::new(),

@@ -392,3 +392,10 @@ fn slow_disks_depose_no_leader_that_has_yet_to_tell_of_successors() {
         assert_eq!((script.servers(0), terms(&script)), (vec![B], before));
     }
 }
+
+#[test]
+fn a_witness_that_cannot_write_counts_as_such_though_it_still_hears_the_worker() {
+    let mut script = tier(2, 0);
+    let others = [&COORDINATORS[..], &SWITCHES[..2]].concat();
+    script.stall_disks(&[1, 2], s(10)).now(&[A], cut(&others), s(4)).keeps_every_flow(s(14));
+}

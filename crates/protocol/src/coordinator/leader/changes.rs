@@ -119,6 +119,7 @@ mod tests {
         cluster.apply(&joined(2), 0);
         let news = News::Switch {
             formats: None,
+            is_disk_stalled: false,
             version: cluster.table.version,
             digest: cluster.table.digest,
             awaited: Vec::new(),

@@ -123,7 +123,8 @@ impl Witnesses {
         self.stalled = context.detector.stalled_disks.iter().copied().filter(|_| holds_up).collect();
     }
 
-    /// Whether a majority runs and can write, counting any switch that has just been heard.
+    /// Whether a majority runs, counting any applicant that has just been `heard`. For a fence there is none, and the
+    /// majority must also be able to write.
     pub fn are_in_reach(&self, context: &LeaderContext, heard: Option<SwitchId>) -> bool {
         let LeaderContext { now, cluster, ref detector, .. } = *context;
         let timing = cluster.timing();
@@ -134,7 +135,7 @@ impl Witnesses {
         };
         let runs = |&&id: &&SwitchId| {
             Some(id) == heard
-                || !detector.stalled_disks.contains(&id)
+                || (heard.is_some() || !detector.stalled_disks.contains(&id))
                     && (detector.is_reachable(now, NodeId::Switch(id), &timing)
                         || self.switches.get(&id).is_some_and(has_answered))
         };

@@ -21,6 +21,7 @@ fn undelivering_in(misses: impl Fn(u64) -> Option<bool>) -> Vec<u64> {
     let (silent, awaited, fences) = Default::default();
     let report = News::Switch {
         formats: None,
+        is_disk_stalled: false,
         version,
         digest,
         silent,
