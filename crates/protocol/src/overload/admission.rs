@@ -2,7 +2,8 @@
 //!
 //! The deadline is for a worker that is working and cannot keep up. Time in which it is silent, or says that it is idle, is
 //! no overload, so it is added to the deadline as **grace**. The grace then runs out at the pace at which a worker with
-//! a little time to spare clears a backlog.
+//! a little time to spare clears a backlog. A worker that has still not caught up after working for three leases has more than
+//! it can carry, and the rest of its grace is then cut short.
 
 use std::time::Duration;
 
@@ -39,6 +40,10 @@ const SHED_WITHIN: Duration = Duration::from_millis(15);
 /// How much grace runs out in a second. Once packets are being shed, the backlog has failed to shrink, and is an overload.
 const GRACE_RUNS_OUT: f32 = 0.15;
 const GRACE_RUNS_OUT_IN_OVERLOAD: f32 = 8.0;
+/// A worker has this many leases of work to catch up. A dead one's slots would have been served again by then.
+const CATCH_UP_LEASES: u32 = 3;
+/// It then keeps this much grace at most, so that nothing is shed of a backlog that is about to clear.
+const LAST_GRACE: Duration = Duration::from_millis(180);
 /// Grace beyond what the age of the backlog calls for fades over about this long.
 const SURPLUS_LASTS: Duration = Duration::from_millis(200);
 /// The windows of all switches together, for a worker that has yet to grant any.
@@ -70,6 +75,7 @@ pub struct Admission {
     /// do for one that is far away, and shrinks otherwise.
     round_trip_s: f32,
     credit: Credit,
+    lease: Duration,
     /// Only while packets wait, or have lately.
     backlog: Option<Box<Backlog>>,
 }
@@ -93,8 +99,34 @@ pub struct Backlog {
 #[derive(Clone, Copy, Default)]
 pub struct Credit {
     grace: Duration,
+    /// For how long workers have been busy with the backlog. Zero unless it has more than the [`LAST_GRACE`].
+    worked_for: Duration,
     /// When their worker last said that it was overloaded.
     overloaded_at: Time,
+}
+
+impl Credit {
+    /// An interruption has cost this much time. No work has been done yet on its share of the backlog.
+    fn note_lost(&mut self, lost: Duration) {
+        let earned = grace_for(lost);
+        let older_share = if earned < self.grace { 1.0 - earned.div_duration_f32(self.grace) } else { 0.0 };
+        (self.grace, self.worked_for) = (self.grace.max(earned), self.worked_for.mul_f32(older_share));
+    }
+
+    /// Cuts the grace short if the worker has had its time to catch up.
+    fn limit(&mut self, lease: Duration) {
+        if self.grace <= LAST_GRACE || self.worked_for >= lease * CATCH_UP_LEASES {
+            (self.grace, self.worked_for) = (self.grace.min(LAST_GRACE), Duration::ZERO);
+        }
+    }
+
+    /// Two backlogs become one, which has as long to clear as the later of them had.
+    fn merge(&mut self, other: Self) {
+        let backlogs = [*self, other].into_iter().filter(|it| it.grace > LAST_GRACE);
+        self.worked_for = backlogs.map(|it| it.worked_for).min().unwrap_or_default();
+        self.grace = self.grace.max(other.grace);
+        self.overloaded_at = self.overloaded_at.max(other.overloaded_at);
+    }
 }
 
 /// What a link knows of its packets, numbered or not.
@@ -109,7 +141,7 @@ pub struct Lag {
 
 impl Admission {
     /// The worker has `fan_in` switches.
-    pub fn new(now: Time, fan_in: u16) -> Self {
+    pub fn new(now: Time, fan_in: u16, lease: Duration) -> Self {
         Self {
             waiting_bytes: 0,
             window: (FIRST_WINDOWS / u32::from(fan_in)).max(1),
@@ -122,6 +154,7 @@ impl Admission {
             overloaded_since: now,
             round_trip_s: 0.0,
             credit: Credit::default(),
+            lease,
             backlog: None,
         }
     }
@@ -213,7 +246,7 @@ impl Admission {
         let backlog = self.backlog.get_or_insert_default();
         // A switch that has stood still has a backlog too.
         if it.unread_for >= STALL {
-            self.credit.grace = self.credit.grace.max(grace_for(it.unread_for));
+            self.credit.note_lost(it.unread_for);
         }
         backlog.queue.push(it);
         self.waiting_bytes = backlog.queue.bytes();
@@ -303,8 +336,9 @@ impl Admission {
             self.note_silence(now, last, oldest, has_stalled);
             // A fault's backlog that came with its slots brought no grace if all of it was numbered.
             if took_over_at >= Some(last) && self.credit.grace.is_zero() {
-                self.credit.grace = grace_for(now - oldest);
+                self.credit.note_lost(now - oldest);
             }
+            self.credit.limit(self.lease);
         }
     }
 
@@ -349,6 +383,7 @@ impl Admission {
         let pace = if has_shed { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
         let grace = self.credit.grace;
         let grace = if self.load > Load::Light {
+            self.credit.worked_for += since;
             grace.saturating_sub(since.mul_f32(pace))
         } else {
             grace.max(grace_for(now - oldest).min(grace + waited))
@@ -372,7 +407,7 @@ impl Admission {
         if silence >= STALL + if has_burst { BUDGET + BURST } else { Duration::ZERO } {
             // A long one is sure to be a stall, and stops the clock altogether.
             let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
-            self.credit.grace = self.credit.grace.max(grace_for(lost.min(now - oldest)));
+            self.credit.note_lost(lost.min(now - oldest));
         }
     }
 
@@ -472,7 +507,7 @@ mod tests {
     /// A flood and 50 light packets wait for a window that stays full. The link looks at them after each ack and `silence`,
     /// from `first_look` on. Returns how many exceed the window, and how many are shed of the flood and of the others.
     fn spared_and_shed(first_look: Duration, silence: Duration) -> (u32, [u32; 2]) {
-        let mut admission = Admission::new(Time::ZERO, 3);
+        let mut admission = Admission::new(Time::ZERO, 3, Duration::from_secs(2));
         for n in 0..5000 {
             let is_light = n % 100 == 0;
             admission.push(Waiting {
