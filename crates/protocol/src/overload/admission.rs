@@ -50,6 +50,9 @@ const SURPLUS_LASTS: Duration = Duration::from_millis(200);
 const FIRST_WINDOWS: u32 = 768;
 /// The room for a burst, in windows.
 const BURST_WINDOWS: u32 = (BURST.as_millis() / BUDGET.as_millis()) as u32;
+/// A link that is handed an overloaded worker's packets has no room for bursts for this long. More of that worker's slots are
+/// likely to follow, and their packets have no time left to wait behind a burst.
+const NO_BURST_FOR: Duration = Duration::from_millis(250);
 /// See [`Admission::round_trip_s`].
 const LONGEST_ROUND_TRIP_S: f32 = 0.5;
 const EXPIRE_HELD_EVERY: Duration = Duration::from_millis(2);
@@ -65,6 +68,7 @@ pub struct Admission {
     /// The window as it was granted, and how far a packet that has only just arrived may exceed that.
     granted: u32,
     burst: u32,
+    no_burst_until: Time,
     held_counted_at: Time,
     /// When the worker last acknowledged something, and how busy it then was.
     heard_at: Time,
@@ -148,6 +152,7 @@ impl Admission {
             held: 0,
             granted: 0,
             burst: 0,
+            no_burst_until: Time::ZERO,
             held_counted_at: now,
             heard_at: now,
             load: Load::Light,
@@ -326,7 +331,9 @@ impl Admission {
         (self.window, self.load) = (window, load);
         self.granted = window;
         self.burst = match load {
-            Load::Light if self.waiting_bytes == 0 => window.saturating_mul(BURST_WINDOWS),
+            Load::Light if self.waiting_bytes == 0 && now >= self.no_burst_until => {
+                window.saturating_mul(BURST_WINDOWS)
+            }
             // Links that have a queue are granted large windows in turn, and bursts of that size would add up.
             Load::Light | Load::Behind => window.saturating_mul(BURST_WINDOWS).min(self.burst),
             Load::Overloaded | Load::Draining => 0,
@@ -433,8 +440,10 @@ impl Admission {
             // Nothing was waiting for this worker, so it has not been silent. What it last said may be of any age.
             (self.credit.overloaded_at, self.heard_at, self.load) = (credit.overloaded_at, now, Load::Light);
         }
-        self.credit.grace = self.credit.grace.max(credit.grace);
-        self.credit.overloaded_at = self.credit.overloaded_at.max(credit.overloaded_at);
+        if now < credit.overloaded_at + STALL {
+            (self.burst, self.no_burst_until) = (0, now + NO_BURST_FOR);
+        }
+        self.credit.merge(credit);
         backlog.queue.merge(packets);
         self.waiting_bytes = backlog.queue.bytes();
     }
