@@ -25,3 +25,22 @@ fn held_packets_pass_newer_ones_at_their_destination() {
         script.finish();
     }
 }
+
+/// The destination's confirmation is lost. Five switches have each sent 8 ms of work by the time that the source resumes.
+#[test]
+fn a_source_that_resumes_serves_the_held_packets_of_all_switches_in_turn() {
+    let mut setup = Setup { packet_cost: us(150), ..Setup::plain(2) };
+    setup.config.switches = 5;
+    let mut script = Script::with(setup);
+    let moving = script.world.traffic.open(SlotId(1), true, false);
+    script.skip(s(1)).at(Cue::Confirming, B, mute(&[A], STALLS), ms(50)).grow();
+    while !script.world.transcript.to_string().contains(" holds ") {
+        script.wait(us(100));
+    }
+    for n in 0..265 {
+        script.wait(us(105)).world.traffic.talk_through(moving, CLIENT, SwitchId(n % 5));
+    }
+    let longest = script.wait(ms(100)).world.checker.longest_delay;
+    assert!(script.world.transcript.to_string().contains(" resumes "));
+    assert!(longest < ms(50), "{longest:?}");
+}
