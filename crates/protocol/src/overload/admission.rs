@@ -94,6 +94,8 @@ pub struct Backlog {
     pub spared: u32,
     /// Whether packets waited for an idle worker at the last acknowledgement.
     was_starved: bool,
+    /// Whether its link has been short of memory since the queue was last empty.
+    was_short_of_memory: bool,
     /// How many have been shed since when, and the rate before that.
     shed: (u32, Time),
     shed_per_s: u32,
@@ -249,6 +251,7 @@ impl Admission {
     /// Puts a packet at the end of the queue.
     pub fn push(&mut self, it: Waiting) {
         let backlog = self.backlog.get_or_insert_default();
+        backlog.was_short_of_memory &= self.waiting_bytes > 0;
         // A switch that has stood still has a backlog too.
         if it.unread_for >= STALL {
             self.credit.note_lost(it.unread_for);
@@ -283,6 +286,9 @@ impl Admission {
     ) -> bool {
         let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
         let mut is_spared = false;
+        // Deadlines that fell and rose with each shedding would cut off the front of the queue, whoever had sent it.
+        backlog.was_short_of_memory |= is_short_of_memory;
+        let is_short_of_memory = backlog.was_short_of_memory;
         let is_short = is_short_of_memory || self.load == Load::Draining;
         // Nothing is shed or spared for a worker that is silent.
         if now >= self.heard_at + STALL {
