@@ -37,6 +37,8 @@ const FIRST_DEADLINE: Duration = Duration::from_millis(120);
 const FIRST_DEADLINE_FALLS_BY: u32 = 16;
 /// Packets are shed only this soon after an acknowledgement. Any later, the worker that sent it may have died.
 const SHED_WITHIN: Duration = Duration::from_millis(15);
+/// A worker that has said for this long that it has time to spare has rested, and not only missed a turn.
+const RESTED_AFTER: Duration = Duration::from_millis(20);
 /// How much grace runs out in a second. Once packets are being shed, the backlog has failed to shrink, and is an overload.
 const GRACE_RUNS_OUT: f32 = 0.15;
 const GRACE_RUNS_OUT_IN_OVERLOAD: f32 = 8.0;
@@ -73,6 +75,8 @@ pub struct Admission {
     /// When the worker last acknowledged something, and how busy it then was.
     heard_at: Time,
     load: Load,
+    /// When it last said that it has no time to spare, or was handed packets that had waited for another.
+    busy_at: Time,
     /// When it last began to say that it is overloaded.
     overloaded_since: Time,
     /// If this is longer than the [`BUDGET`], the window is stretched to cover it. It grows while packets wait for a worker that is idle, as they
@@ -158,6 +162,7 @@ impl Admission {
             held_counted_at: now,
             heard_at: now,
             load: Load::Light,
+            busy_at: now,
             overloaded_since: now,
             round_trip_s: 0.0,
             credit: Credit::default(),
@@ -335,6 +340,9 @@ impl Admission {
             self.overloaded_since = now;
         }
         (self.window, self.load) = (window, load);
+        if self.is_behind() {
+            self.busy_at = now;
+        }
         self.granted = window;
         self.burst = match load {
             Load::Light if self.waiting_bytes == 0 && now >= self.no_burst_until => {
@@ -389,7 +397,8 @@ impl Admission {
         self.round_trip_s = (self.round_trip_s + change_s).clamp(0.0, LONGEST_ROUND_TRIP_S);
         self.window = self.stretched_window();
         // Packets have waited this long for a worker with time to spare, so an earlier overload is no reason to shed them.
-        if is_starved && was_starved && self.round_trip_s > BUDGET.as_secs_f32() {
+        let has_rested = now - self.busy_at > RESTED_AFTER;
+        if has_rested || is_starved && was_starved && self.round_trip_s > BUDGET.as_secs_f32() {
             self.credit.overloaded_at = Time::ZERO;
         }
         let has_shed = self.backlog.as_ref().and_then(|it| it.shed_at).is_some_and(|at| last - at < STALL);
@@ -451,7 +460,7 @@ impl Admission {
         }
         self.credit.merge(credit);
         backlog.queue.merge(packets);
-        self.waiting_bytes = backlog.queue.bytes();
+        (self.waiting_bytes, self.busy_at) = (backlog.queue.bytes(), now);
     }
 
     /// What to tell the worker, if so many packets are `outstanding`, and the `oldest` of those arrived then.
@@ -564,6 +573,34 @@ mod tests {
     #[test]
     fn but_none_passes_after_its_own_deadline() {
         assert_eq!(spared_and_shed(Duration::from_millis(290), Duration::ZERO), (0, [4950, 50]));
+    }
+
+    #[test]
+    fn an_overload_before_a_rest_is_no_reason_to_shed() {
+        let shed_after_a_rest_of = |rest_ms: u64| {
+            let mut admission = Admission::new(Time::ZERO, 3, Duration::from_secs(2));
+            admission.push(Waiting {
+                arrived_at: Time::ZERO,
+                unread_for: Duration::ZERO,
+                slot: SlotId(0),
+                sender: Sender { source: 0, target: 0 },
+                side: Side::Outside.into(),
+                packet: &[0],
+            });
+            for at_ms in (5..=250).step_by(5) {
+                let load = match at_ms {
+                    ..=110 => Load::Overloaded,
+                    _ if at_ms <= 110 + rest_ms => Load::Light,
+                    _ => Load::Behind,
+                };
+                let now = Time::ZERO + Duration::from_millis(at_ms);
+                let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
+                admission.handle_admit(now, Some(Admit { window: 60, load }), 500, Some(lag));
+                admission.shed(now, false, |_, _| {});
+            }
+            admission.waiting_packets() == 0
+        };
+        assert_eq!([10, 25].map(shed_after_a_rest_of), [true, false]);
     }
 
     #[test]
