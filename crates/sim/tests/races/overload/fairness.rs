@@ -54,3 +54,27 @@ fn light_senders_are_spared_though_the_store_is_about_half_full() {
         script.finish();
     }
 }
+
+/// The light senders alone overload the source, and the heavy one's packets wait on the dead destination's link.
+#[test]
+fn a_heavy_sender_whose_slot_is_parked_takes_no_time_from_the_light_ones() {
+    let mut script = Script::silent(Setup { packet_cost: us(100), ..Setup::plain(2) }, 0);
+    let senders = Senders::open(&mut script);
+    script.world.evens_loads = true;
+    script.wait(ms(600)).at(Cue::Released, B, Harm::Crash, FOR_GOOD).at(
+        Cue::Released,
+        Site::Log,
+        Harm::Freeze,
+        s(3),
+    );
+    senders.send(script.grow(), 0.1, ms(1500));
+    assert_eq!([0, 1].map(|slot| script.servers(slot)), [vec![A], vec![]]);
+    let at_source =
+        |script: &Script| ["packets_total", "forwarded_packets_total"].map(|name| script.counter(A, name));
+    let [processed, forwarded] = at_source(&script);
+    senders.send(&mut script, 6.0, s(1));
+    let [processed_by_now, forwarded_by_now] = at_source(&script);
+    assert!(forwarded > 0 && forwarded_by_now == forwarded, "the slot is not parked");
+    assert!((processed_by_now - processed) as f64 > 0.98 * CARRIES && script.shed() > 5000);
+    script.wait(s(5)).finish();
+}
