@@ -430,6 +430,10 @@ impl Admission {
             // A long one is sure to be a stall, and stops the clock altogether.
             let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
             self.credit.note_lost(lost.min(now - oldest));
+            // An overload before the stall is no reason to shed, here or on a link that the packets move to.
+            if self.credit.overloaded_at < now {
+                self.credit.overloaded_at = Time::ZERO;
+            }
         }
     }
 
@@ -601,6 +605,16 @@ mod tests {
             admission.waiting_packets() == 0
         };
         assert_eq!([10, 25].map(shed_after_a_rest_of), [true, false]);
+    }
+
+    #[test]
+    fn packets_that_leave_a_silent_worker_take_no_overload_with_them() {
+        let (mut admission, heard_at) =
+            (Admission::new(Time::ZERO, 3, Duration::from_secs(2)), Time::ZERO + BUDGET);
+        let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
+        admission.handle_admit(heard_at, Some(Admit { window: 60, load: Load::Overloaded }), 500, Some(lag));
+        let after = |silence| admission.give_up(heard_at + silence, Time::ZERO, |_| true).overloaded_at;
+        assert_eq!([BUDGET, STALL * 5].map(after), [heard_at, Time::ZERO]);
     }
 
     #[test]
