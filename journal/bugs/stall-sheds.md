@@ -20,6 +20,8 @@ a lost packet ranks above a late one. Nobody else has checked this argument, so 
 A dead worker's slots would have been served again by then. The count moves with the slots, and a new stall sets it back by its share of the backlog.
 
 That costs packets which used to be only late: a stall of T seconds at a load of L sheds if T L / (1 - L) is over about 7 s. A freeze of 1 s at 85% still sheds nothing.
+No rule keeps both the packets and the bound. In `nor_does_it_wait_behind_a_backlog_that_is_not_shed` the worker is offered about what it carries, and has 4 s of work when the cut ends. A fresh packet may not pass its own flow's, so it is late unless something is shed.
+A rule that shed only for a true overload would leave that race failing. Without the limit, seeds 1910001689, 1955000179, 1000001947320407 and 1000001941000059 failed at 7c1b21b0. The limit puts time above packets that are not yet accepted, which D39's "nothing is shed for a stall alone" does not.
 To shed the fresh packets and keep the old ones would lose fewer when the load has fallen, but would stop all live traffic in order to deliver packets that are seconds old. It was not built.
 At first any silence of a link bought much more time. A successor's long queue makes such silences by itself, and seed 1000001941000059 still failed.
 
