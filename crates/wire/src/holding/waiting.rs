@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::withhold::next_owner_of_address;
 use super::{Holder, Holdings, Resource, mark};
 use crate::Config;
 use crate::removal::Removal;
@@ -59,6 +60,9 @@ impl WaitingChange {
         };
         let wanted = backup.holdings();
         for (resource, interim) in self.interim.iter().filter(|(it, _)| !is_removed(it)) {
+            if next_owner_of_address(resource, &wanted, holdings).is_some() {
+                continue;
+            }
             let (was, is, next) = (interim.as_ref(), holdings.get(resource), wanted.get(resource));
             // A VIP may lose some of its old backends while it waits for the new ones.
             let was_like = |other: Option<&Holder>| was.zip(other).is_some_and(|(was, other)| was.is(other));

@@ -167,7 +167,7 @@ impl Config {
 }
 
 /// A tenant that is given an address of its own gets every port of it, whether or not it puts a VIP there.
-fn next_owner_of_address<'a>(
+pub(super) fn next_owner_of_address<'a>(
     service: &Resource,
     ours: &Holdings,
     latest: &'a Holdings,

@@ -4,6 +4,7 @@ use std::net::{IpAddr, Ipv4Addr};
 
 use ferry_protocol::ClusterState;
 use ferry_wire::config::{Backend, Route, Vip};
+use ferry_wire::edge_peer::EdgePeer;
 use ferry_wire::log::Record;
 use ferry_wire::removal::removed_routes::RemovedRoutes;
 use ferry_wire::sources::Sources;
@@ -96,6 +97,30 @@ fn a_forward_does_not_come_back_on_an_address_that_is_now_another_tenants() {
     hand_over_address(&mut backup, 0, true);
     for to in [0, 1] {
         let mut lost = backup.clone();
+        hand_over_address(&mut lost, to, false);
+        let once = restore(&backup, &lost);
+        assert_eq!([&once, &restore(&backup, &once)].map(|it| forwards_to(it).is_some()), [to == 0; 2]);
+    }
+}
+
+/// Logs a change with a new peer, of which some switch does not hear. It announces no route.
+fn begin_with_peer(cluster: &mut ClusterState, change: impl FnOnce(&mut Config)) {
+    let mut config = cluster.config().without_tenants();
+    config.edge.peers.push(EdgePeer::new("198.18.0.0/24".parse().unwrap(), None));
+    change(&mut config);
+    cluster.apply(&Record::Configured { config: config.into() }, 0);
+    assert_ne!(cluster.table.config.vips, cluster.config().vips);
+}
+
+#[test]
+fn a_forward_that_waited_at_the_backup_does_not_come_back_on_another_tenants_address() {
+    let mut backup = founded("");
+    hand_over_address(&mut backup, 0, false);
+    let forward = Vip { tenant: Some("owner0".into()), ..vip(OWN, &[1]) };
+    begin_with_peer(&mut backup, |config| config.vips.push(forward));
+    for to in [0, 1] {
+        let mut lost = backup.clone();
+        lost.apply(&Record::Spread, 0);
         hand_over_address(&mut lost, to, false);
         let once = restore(&backup, &lost);
         assert_eq!([&once, &restore(&backup, &once)].map(|it| forwards_to(it).is_some()), [to == 0; 2]);
