@@ -106,3 +106,22 @@ fn a_kill_whose_leader_is_replaced_after_the_walk_does_not_walk_again() {
     let answer = pair.send(Method::POST, "/v1/flows/kill", json!({ "select": { "port": 443 } }));
     assert!(walks.load(Relaxed) <= 1 && answer["unseen"] == json!([0]), "{walks:?} walks: {answer}");
 }
+
+#[test]
+fn a_kill_walks_though_its_waits_for_the_log_add_up_to_more_than_a_turn() {
+    let walks = Arc::new(AtomicUsize::new(0));
+    let counted = walks.clone();
+    let pair = Pair::new(move |request| {
+        if matches!(request, Request::Query(..)) {
+            counted.fetch_add(1, Relaxed);
+        } else if counted.load(Relaxed) == 0 {
+            std::thread::sleep(Duration::from_millis(410));
+        }
+        match request {
+            Request::Kill { outcome, .. } => Response::Killed(outcome),
+            _ => silent_tier(request),
+        }
+    });
+    let answer = pair.send(Method::POST, "/v1/flows/kill", json!({ "select": { "port": 443 } }));
+    assert_eq!(walks.load(Relaxed), 1, "{answer}");
+}

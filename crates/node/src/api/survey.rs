@@ -64,7 +64,7 @@ pub async fn kill_once(
 ) -> Result<Survey, Failure> {
     let request =
         |outcome| Request::Kill { select: select.into(), slots: slots.clone(), outcome, key: key.clone() };
-    let turn = Turn::wait(asker).await;
+    let mut turn = Turn::wait(asker).await;
     if let Some(Killed { flows: matched, is_complete }) = ask!(asker, request(None) => Killed)? {
         let slots = listed(&asker.slot_map().await?, slots.as_ref());
         return Ok(match is_complete {
@@ -72,8 +72,10 @@ pub async fn kill_once(
             false => Survey { matched, unseen: slots, ..Survey::default() },
         });
     }
+    turn.renew();
     // The leader may die before it can note the outcome.
     ask!(asker, request(Some(KILL_BEGUN)) => Killed)?;
+    turn.renew();
     let survey = survey_in(&turn, asker, Purpose::Kill(select), None, slots.clone()).await?;
     let outcome = Killed { flows: survey.matched, is_complete: survey.unseen.is_empty() };
     ask!(asker, request(Some(outcome)) => Killed).map(|_| survey)
@@ -90,6 +92,14 @@ impl<'a> Turn<'a> {
     pub async fn wait(asker: &'a Asker) -> Self {
         let deadline = Instant::now() + SURVEY_TIME;
         Self { guard: timeout_at(deadline, asker.turn().lock()).await.ok(), deadline }
+    }
+
+    /// Starts the time afresh, so that a wait for the log takes none from the walk. A turn that is over stays so.
+    fn renew(&mut self) {
+        let now = Instant::now();
+        if now < self.deadline {
+            self.deadline = now + SURVEY_TIME;
+        }
     }
 
     pub fn is_over(&self) -> bool {
