@@ -16,7 +16,7 @@ The restore notes who held each resource while the change waited. Where a surviv
 That alone would also bring back a change that had come into force and been undone. So the survivor must still announce one of the change's routes, if it had any, and must list no later removal of those hosts.
 
 ## Cost
-A table does not say whether a change waits. One that waited only for a new peer, came into force, and was then undone comes back with the backup's backends. `ferry history` still lists the survivor's old values as not restored.
+A table does not say whether a change waits. One that waited only for a new peer, came into force, and was then undone comes back with the backup's backends: see [restored-undone-change](restored-undone-change.md). `ferry history` still lists the survivor's old values as not restored.
 
 ## Tests
 - `a_move_of_backends_that_waited_at_the_backup_comes_back_unless_it_was_undone` in `crates/protocol/tests/rules/restores/deliveries.rs`

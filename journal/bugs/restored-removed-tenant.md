@@ -16,7 +16,7 @@ The restored table adds the survivor's removed routes to the backup's, and a ten
 Generated histories showed that this was not enough. A restore may cut the wider route into parts, and a part as narrow as the removed route passed for a new holder's. So the restore notes the wider route's MAC address with each removed route.
 
 ## Cost
-While format 7 is active a table has no removed routes, so a restore during an upgrade still forgets them.
+While format 7 is active a table has no removed routes, so a restore during an upgrade still forgets them: see [restore-before-finalize](restore-before-finalize.md).
 
 ## Tests
 - `a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -151,6 +151,37 @@ fn a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route(
     assert_eq!([1, 7].map(|mac| deliveries(&restored, Side::Tenants, mac)[5].unwrap().1), [true, false]);
 }
 
+// Known issue: journal/bugs/restore-before-finalize.md
+#[test]
+#[should_panic(expected = "the removed tenant's hosts pass")]
+fn a_restore_in_format_7_keeps_a_removed_tenants_hosts_out() {
+    let mut lost = ClusterState::new(1, crate::tier::config(""));
+    lost.table.format = ferry_wire::format::FIRST_TAGGED;
+    edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/8", 1).into()]);
+    let backup = lost.clone();
+    set(&mut lost, "beta", tenant(1, &["10.0.0.0/24"]));
+    set(&mut lost, "beta", None);
+    let mut restored = backup.restore(2, &Default::default(), 0);
+    restored.apply(&Record::Preceded((&lost.table).into()), 0);
+    restored.compare(restored.config(), &lost.table, 0).iter().for_each(|record| restored.apply(record, 0));
+    let delivery = deliveries(&restored, Side::Tenants, 7)[5];
+    assert!(!delivery.is_some_and(|it| it.1), "the removed tenant's hosts pass");
+}
+
+// Known issue: journal/bugs/restored-undone-change.md
+#[test]
+#[should_panic(expected = "the undone change is back")]
+fn a_change_that_waited_only_for_a_peer_and_was_undone_does_not_come_back() {
+    let mut backup = founded("");
+    let before = vec![vip([198, 51, 100, 1], &[1, 2])];
+    edit(&mut backup, |config| config.vips.clone_from(&before));
+    begin_with_peer(&mut backup, |config| config.vips = vec![vip([198, 51, 100, 1], &[9])]);
+    let mut lost = backup.clone();
+    lost.apply(&Record::Spread, 0);
+    edit(&mut lost, |config| config.vips.clone_from(&before));
+    assert_eq!(restore(&backup, &lost).config().vips, before, "the undone change is back");
+}
+
 /// Changes a tenant's routes, hands an address over, or begins a change of the backends' routes and the VIPs.
 fn change_anything(cluster: &mut ClusterState, random: &mut SmallRng) {
     cluster.apply(&Record::Spread, 0);
