@@ -5,7 +5,7 @@ breaks = ["D39", "D41"]
 harm = "lost packets"
 summary = "After a busy worker stalls, packets stay late for seconds, and some may be shed."
 when = "A worker that is over two thirds busy stalls."
-effect = "Packets stay late for several times the stall's length: about 4 s after a freeze of 1 s. What is left after three leases is shed. Audits have also lost up to 360 packets just after a freeze, which were most likely shed."
+effect = "Packets stay late for several times the stall's length: about 4 s after a freeze of 1 s. Audits have also lost up to 360 packets just after a freeze, which were most likely shed."
 remedy = "Keep headroom."
 +++
 
@@ -16,14 +16,11 @@ Most of this was mended by [the window and the deadline](../decisions/window-and
 **What is left may be a limit.** A freeze of 1 s at a load of L leaves L seconds of work, which takes L / (1 - L) seconds to clear. So packets are late for seconds at any load over two thirds, unless the tier sheds packets that it could carry, and
 a lost packet ranks above a late one. Nobody else has checked this argument, so the entry stays open.
 
-**The lateness now has an end.** Grace ran out by only 0.15 s a second, so a backlog of 3 s could keep fresh packets late for 20 s. Once a worker has been busy with a backlog for three leases, which is 6 s by default, its grace is cut to 180 ms, and older packets are shed.
-A dead worker's slots would have been served again by then. The count moves with the slots, and a new stall sets it back by its share of the backlog.
+**A fix that was undone.** Commit eca4bbab cut a backlog's grace to 180 ms once its worker had been busy with it for three leases, and shed the older packets. With it the race `nor_does_it_wait_behind_a_backlog_that_is_not_shed` passed, and so did seeds 1910001689, 1955000179, 1000001947320407 and 1000001941000059.
+But it lost packets that used to be only late: a stall of T seconds at a load of L shed if T L / (1 - L) was over about 7 s. An independent reading found that this breaks D39, by which nothing is shed for a stall alone. A lost packet is worse than a late one, so the fix was taken out.
 
-That costs packets which used to be only late: a stall of T seconds at a load of L sheds if T L / (1 - L) is over about 7 s. A freeze of 1 s at 85% still sheds nothing.
-No rule keeps both the packets and the bound. In `nor_does_it_wait_behind_a_backlog_that_is_not_shed` the worker is offered about what it carries, and has 4 s of work when the cut ends. A fresh packet may not pass its own flow's, so it is late unless something is shed.
-A rule that shed only for a true overload would leave that race failing. Without the limit, seeds 1910001689, 1955000179, 1000001947320407 and 1000001941000059 failed at 7c1b21b0. The limit puts time above packets that are not yet accepted, which D39's "nothing is shed for a stall alone" does not.
+No rule seems to keep both the packets and the bound. In that race the worker has 4 s of work when the cut ends, and a fresh packet may not pass its own flow's, so it is late unless something is shed.
 To shed the fresh packets and keep the old ones would lose fewer when the load has fallen, but would stop all live traffic in order to deliver packets that are seconds old. It was not built.
-At first any silence of a link bought much more time. A successor's long queue makes such silences by itself, and seed 1000001941000059 still failed.
 
 ## How it showed
 A freeze of 300 ms shed 4,514 packets at 60% busy, and 15,580 at 73%. The autoscaler aims at 70%.
@@ -73,7 +70,7 @@ A gap of 5 ms between turns ends an overload, as scenarios define it, and all is
 That may be why the case `overload` had waits of 4.2 s with a fifth of its time stolen. No fix was tried: to shed through a gap, the definition and both checkers must change.
 
 ## Tests
-`the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` is expected to fail. The others in that file pass, and `nor_does_it_wait_behind_a_backlog_that_is_not_shed` shows the limit of three leases.
+`the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` and `nor_does_it_wait_behind_a_backlog_that_is_not_shed` are expected to fail. The others in that file pass. Seeds 1910001689 and 1955000179 were marked too, and now pass with no fix of this bug, most likely because they were redrawn.
 
 ## Tests of the earlier overload control
 Those that tested its arithmetic were deleted with it.

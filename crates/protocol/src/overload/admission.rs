@@ -2,8 +2,7 @@
 //!
 //! The deadline is for a worker that is working and cannot keep up. Time in which it is silent, or says that it is idle, is
 //! no overload, so it is added to the deadline as **grace**. The grace then runs out at the pace at which a worker with
-//! a little time to spare clears a backlog. A worker that has still not caught up after working for three leases has more than
-//! it can carry, and the rest of its grace is then cut short.
+//! a little time to spare clears a backlog.
 
 use std::time::Duration;
 
@@ -42,10 +41,6 @@ const RESTED_AFTER: Duration = Duration::from_millis(20);
 /// How much grace runs out in a second. Once packets are being shed, the backlog has failed to shrink, and is an overload.
 const GRACE_RUNS_OUT: f32 = 0.15;
 const GRACE_RUNS_OUT_IN_OVERLOAD: f32 = 8.0;
-/// A worker has this many leases of work to catch up. A dead one's slots would have been served again by then.
-const CATCH_UP_LEASES: u32 = 3;
-/// It then keeps this much grace at most, so that nothing is shed of a backlog that is about to clear.
-const LAST_GRACE: Duration = Duration::from_millis(180);
 /// Grace beyond what the age of the backlog calls for fades over about this long.
 const SURPLUS_LASTS: Duration = Duration::from_millis(200);
 /// The windows of all switches together, for a worker that has yet to grant any.
@@ -83,7 +78,6 @@ pub struct Admission {
     /// do for one that is far away, and shrinks otherwise.
     round_trip_s: f32,
     credit: Credit,
-    lease: Duration,
     /// Only while packets wait, or have lately.
     backlog: Option<Box<Backlog>>,
 }
@@ -109,34 +103,8 @@ pub struct Backlog {
 #[derive(Clone, Copy, Default)]
 pub struct Credit {
     grace: Duration,
-    /// For how long workers have been busy with the backlog. Zero unless it has more than the [`LAST_GRACE`].
-    worked_for: Duration,
     /// When their worker last said that it was overloaded.
     overloaded_at: Time,
-}
-
-impl Credit {
-    /// An interruption has cost this much time. No work has been done yet on its share of the backlog.
-    fn note_lost(&mut self, lost: Duration) {
-        let earned = grace_for(lost);
-        let older_share = if earned < self.grace { 1.0 - earned.div_duration_f32(self.grace) } else { 0.0 };
-        (self.grace, self.worked_for) = (self.grace.max(earned), self.worked_for.mul_f32(older_share));
-    }
-
-    /// Cuts the grace short if the worker has had its time to catch up.
-    fn limit(&mut self, lease: Duration) {
-        if self.grace <= LAST_GRACE || self.worked_for >= lease * CATCH_UP_LEASES {
-            (self.grace, self.worked_for) = (self.grace.min(LAST_GRACE), Duration::ZERO);
-        }
-    }
-
-    /// Two backlogs become one, which has as long to clear as the later of them had.
-    fn merge(&mut self, other: Self) {
-        let backlogs = [*self, other].into_iter().filter(|it| it.grace > LAST_GRACE);
-        self.worked_for = backlogs.map(|it| it.worked_for).min().unwrap_or_default();
-        self.grace = self.grace.max(other.grace);
-        self.overloaded_at = self.overloaded_at.max(other.overloaded_at);
-    }
 }
 
 /// What a link knows of its packets, numbered or not.
@@ -151,7 +119,7 @@ pub struct Lag {
 
 impl Admission {
     /// The worker has `fan_in` switches.
-    pub fn new(now: Time, fan_in: u16, lease: Duration) -> Self {
+    pub fn new(now: Time, fan_in: u16) -> Self {
         Self {
             waiting_bytes: 0,
             window: (FIRST_WINDOWS / u32::from(fan_in)).max(1),
@@ -166,7 +134,6 @@ impl Admission {
             overloaded_since: now,
             round_trip_s: 0.0,
             credit: Credit::default(),
-            lease,
             backlog: None,
         }
     }
@@ -259,7 +226,7 @@ impl Admission {
         backlog.was_short_of_memory &= self.waiting_bytes > 0;
         // A switch that has stood still has a backlog too.
         if it.unread_for >= STALL {
-            self.credit.note_lost(it.unread_for);
+            self.credit.grace = self.credit.grace.max(grace_for(it.unread_for));
         }
         backlog.queue.push(it);
         self.waiting_bytes = backlog.queue.bytes();
@@ -357,9 +324,8 @@ impl Admission {
             self.note_silence(now, last, oldest, has_stalled);
             // A fault's backlog that came with its slots brought no grace if all of it was numbered.
             if took_over_at >= Some(last) && self.credit.grace.is_zero() {
-                self.credit.note_lost(now - oldest);
+                self.credit.grace = grace_for(now - oldest);
             }
-            self.credit.limit(self.lease);
         }
     }
 
@@ -405,7 +371,6 @@ impl Admission {
         let pace = if has_shed { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
         let grace = self.credit.grace;
         let grace = if self.load > Load::Light {
-            self.credit.worked_for += since;
             grace.saturating_sub(since.mul_f32(pace))
         } else {
             grace.max(grace_for(now - oldest).min(grace + waited))
@@ -429,7 +394,7 @@ impl Admission {
         if silence >= STALL + if has_burst { BUDGET + BURST } else { Duration::ZERO } {
             // A long one is sure to be a stall, and stops the clock altogether.
             let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
-            self.credit.note_lost(lost.min(now - oldest));
+            self.credit.grace = self.credit.grace.max(grace_for(lost.min(now - oldest)));
             // An overload before the stall is no reason to shed, here or on a link that the packets move to.
             if self.credit.overloaded_at < now {
                 self.credit.overloaded_at = Time::ZERO;
@@ -462,7 +427,8 @@ impl Admission {
         if now < credit.overloaded_at + STALL {
             (self.burst, self.no_burst_until) = (0, now + NO_BURST_FOR);
         }
-        self.credit.merge(credit);
+        self.credit.grace = self.credit.grace.max(credit.grace);
+        self.credit.overloaded_at = self.credit.overloaded_at.max(credit.overloaded_at);
         backlog.queue.merge(packets);
         (self.waiting_bytes, self.busy_at) = (backlog.queue.bytes(), now);
     }
@@ -535,7 +501,7 @@ mod tests {
     /// A flood and 50 light packets wait for a window that stays full. The link looks at them after each ack and `silence`,
     /// from `first_look` on. Returns how many exceed the window, and how many are shed of the flood and of the others.
     fn spared_and_shed(first_look: Duration, silence: Duration) -> (u32, [u32; 2]) {
-        let mut admission = Admission::new(Time::ZERO, 3, Duration::from_secs(2));
+        let mut admission = Admission::new(Time::ZERO, 3);
         for n in 0..5000 {
             let is_light = n % 100 == 0;
             admission.push(Waiting {
@@ -582,7 +548,7 @@ mod tests {
     #[test]
     fn an_overload_before_a_rest_is_no_reason_to_shed() {
         let shed_after_a_rest_of = |rest_ms: u64| {
-            let mut admission = Admission::new(Time::ZERO, 3, Duration::from_secs(2));
+            let mut admission = Admission::new(Time::ZERO, 3);
             admission.push(Waiting {
                 arrived_at: Time::ZERO,
                 unread_for: Duration::ZERO,
@@ -609,8 +575,7 @@ mod tests {
 
     #[test]
     fn packets_that_leave_a_silent_worker_take_no_overload_with_them() {
-        let (mut admission, heard_at) =
-            (Admission::new(Time::ZERO, 3, Duration::from_secs(2)), Time::ZERO + BUDGET);
+        let (mut admission, heard_at) = (Admission::new(Time::ZERO, 3), Time::ZERO + BUDGET);
         let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
         admission.handle_admit(heard_at, Some(Admit { window: 60, load: Load::Overloaded }), 500, Some(lag));
         let after = |silence| admission.give_up(heard_at + silence, Time::ZERO, |_| true).overloaded_at;
