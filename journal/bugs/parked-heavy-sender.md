@@ -16,7 +16,7 @@ The checker follows the log and redirects, but not parking, so it takes all of t
 So the fault is the checker's. A race now builds the scene, and shows that the source is sent none of the heavy sender's packets and spends all its time on the light ones. To shed the parked packets would have saved none of those.
 
 ## Fix
-The checker already left a packet out of its comparisons if it could not know its link. It now does so for a slot that has been released to a destination which a fault has since parted from a switch, until the move ends.
+The checker already left a packet out of its comparisons if it could not know its link. It now does so for a slot that has been released to a destination which a fault has since parted from the packet's own switch, until the move ends or a lease after the fault. The first form left the slot out at every switch until the move ended, and an independent reading found that looser than it needs to be.
 Every other rule of shedding still applies to those packets. The product is unchanged.
 
 ## Tests

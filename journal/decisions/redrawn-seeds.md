@@ -38,7 +38,8 @@ At 7c1b21b0, 9 of 3,000 fresh overload seeds failed (from 1941000000, on both tr
 | 1 | [half-full-store](../bugs/half-full-store.md) |
 
 The checker weighed a sender by the busier of two fixed spans of 100 ms. A switch weighs it by its share of the queue, as the design says, and the two differ when a flow starts or stops, or the queue is seconds long.
-The checker now counts what was in the queue while the packet waited. A switch's counts may be half a queue old, so it also counts that way, and objects if both counts show a bias. With half of the moving slots' surviving packets counted as shed, the old form objected in 8 of 200 seeds, and so does the new one.
+The checker now counts what was in the queue while the packet waited. At first it also counted as a switch does whose counts are half a queue old, and objected only if both counts showed a bias. With half of the moving slots' surviving packets counted as shed, the old form objected in 8 of 200 seeds, and so did that one.
+An independent reading found that the second count was a new excuse, so it was taken out. One fresh seed fails without it: see [stale-weights](../bugs/stale-weights.md).
 
 The mends redrew the seeds in their turn, and so found [shed-after-rest](../bugs/shed-after-rest.md), a part of [long-turn](../bugs/long-turn.md), and a fault that needs rings as small as the simulator's.
 A bundle that was longer than the ring sent the link to datagrams and back, the worker ran dry each time and never counted as overloaded, and the store filled. Bundles for a busy worker now fit its ring.

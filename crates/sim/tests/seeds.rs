@@ -170,6 +170,16 @@ fn every_overloads_queue_is_short() {
     assert_eq!(failures, [[].into(), [].into()]);
 }
 
+// Known issue: journal/bugs/stale-weights.md
+#[test]
+#[should_panic(expected = "moving slots shed 17 packets more than their workers' others would have")]
+fn the_seed_in_which_a_switch_sheds_by_old_counts_passes() {
+    if let Err(violation) = run(ON_RINGS + 1942000063, None, Detail::Nothing).verdict {
+        assert_breaks_only(&violation, Promise::FairShedding);
+        panic!("{violation}");
+    }
+}
+
 /// Only the kinds that thousands of seeds have passed. The others meet open bugs, which journal/decisions/simulator.md lists.
 #[test]
 fn a_sample_of_wider_seeds_passes() {

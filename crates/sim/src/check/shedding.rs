@@ -100,14 +100,10 @@ impl Shedding {
 
     /// For each moment of each link, its clients. Those whose slots went on to other links before the moment's last packet
     /// was shed have waited in other queues, so there is a group for each path.
-    ///
-    /// A switch counts its queue again only once half of it is new. So the counts that decided may be `stale`, and include
-    /// packets that had left.
-    fn weighed(&self, stale: bool) -> impl Iterator<Item = (u64, Vec<Weighed>)> {
+    fn weighed(&self) -> impl Iterator<Item = (u64, Vec<Weighed>)> {
         self.moments.iter().flat_map(move |(when @ &(moment, switch, worker), clients)| {
             let at = Time::ZERO + MOMENT * moment as u32;
             let last = self.last_shed.get(when).map_or(moment, |&it| count_of(MOMENT, it));
-            let first_counted = if stale { moment.saturating_sub((last - moment) / 2) } else { moment };
             let mut paths = BTreeMap::<Vec<(u64, WorkerId)>, Vec<Weighed>>::new();
             for (&(flow, slot, is_moving), &share) in clients {
                 let [own, all] = [Some(flow), None].map(|sender| {
@@ -118,7 +114,7 @@ impl Shedding {
                 let (least, most) = (first.min(next), first.max(next));
                 let reads = &self.reads[&(switch, flow)];
                 let packets =
-                    reads.partition_point(|&it| it <= last) - reads.partition_point(|&it| it < first_counted);
+                    reads.partition_point(|&it| it <= last) - reads.partition_point(|&it| it < moment);
                 let changes = self.changes.range((switch, slot, moment)..=(switch, slot, last));
                 let path = changes.map(|(&(.., moment), &to)| (moment, to)).collect();
                 paths.entry(path).or_default().push(Weighed {
@@ -192,14 +188,14 @@ impl Checker {
     }
 
     /// Whether the slot has been released to a worker that fell silent before the flip. Each switch decides for itself
-    /// when to park it on that worker's link.
-    fn may_be_parked(&self, slot: SlotId) -> bool {
+    /// when to park it on that worker's link, and has heard that worker again within a lease of the fault's end.
+    fn may_be_parked(&self, now: Time, switch: SwitchId, slot: SlotId) -> bool {
+        let lease_ago = Time::ZERO + (now - Time::ZERO).saturating_sub(self.setup.config.timing.lease);
         self.cluster.moves.values().map(|open| &open.of).filter(|of| of.slots.contains(&slot)).any(|of| {
             let destination = NodeId::Worker(of.destination.worker);
-            self.shedding
-                .released_at
-                .get(&of.epoch)
-                .is_some_and(|&at| self.troubles.has_parted_since(destination, at))
+            self.shedding.released_at.get(&of.epoch).is_some_and(|&at| {
+                self.troubles.has_parted_since(destination, NodeId::Switch(switch), at.max(lease_ago))
+            })
         })
     }
 
@@ -221,7 +217,9 @@ impl Checker {
         if let Some(flow) = client_of(sent) {
             self.shedding.reads.entry((sent.switch, flow)).or_default().push(count_of(MOMENT, now));
         }
-        if switch.get("table_version") != self.cluster.table.version || self.may_be_parked(slot) {
+        if switch.get("table_version") != self.cluster.table.version
+            || self.may_be_parked(now, sent.switch, slot)
+        {
             return None;
         }
         let is_party = |of: &&Move| [of.source.worker, of.destination.worker].contains(&worker);
@@ -262,18 +260,14 @@ impl Checker {
     }
 
     pub(super) fn judge_shares(&mut self) {
-        let [by_fresh_counts, by_stale_counts] = [false, true].map(|stale| {
-            let clients = || self.shedding.weighed(stale).map(|(_, clients)| clients);
-            [staying_and_moving, next_in_weight]
-                .into_iter()
-                .find_map(|pairs| excess(clients().flat_map(pairs), 1))
-        });
-        let of_moving = by_stale_counts.and(by_fresh_counts);
+        let of_moving = [staying_and_moving, next_in_weight]
+            .into_iter()
+            .find_map(|pairs| excess(self.shedding.weighed().flat_map(|(_, clients)| pairs(clients)), 1));
         // The backlog of a fault may be shed whole, but even then light senders lose no more than heavy ones.
         let of_light = [(false, 2), (true, 1)].into_iter().find_map(|(is_disturbed, power)| {
             let alike = self
                 .shedding
-                .weighed(false)
+                .weighed()
                 .filter(|(moment, _)| self.shedding.disturbed.contains(moment) == is_disturbed);
             let heavy_and_light = |(_, all): (u64, Vec<_>)| {
                 [sum_of(&all, |it| it.least >= HEAVY_FROM), sum_of(&all, |it| it.most <= LIGHT_UP_TO)]
