@@ -168,7 +168,7 @@ impl Config {
 
 impl Edge {
     fn tenants_prefixes(&self) -> Vec<IpNet> {
-        self.hosts().map(|(_, prefix)| prefix).collect()
+        self.routes.iter().filter(|it| it.side == Side::Tenants).map(|it| it.prefix).collect()
     }
 }
 
