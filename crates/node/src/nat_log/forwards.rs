@@ -60,7 +60,8 @@ impl Forwards {
     /// Call this before each turn is recorded.
     pub fn follow(&mut self, table: &RoutingTable, policy: &Policy) {
         let configuration = (table.identity, table.configured);
-        if self.configuration.replace(configuration) == Some(configuration) {
+        let before = self.configuration.replace(configuration);
+        if before == Some(configuration) {
             return;
         }
         let listed = table.config.vips.iter().map(|vip| {
@@ -77,6 +78,10 @@ impl Forwards {
             SocketAddr::V4(mapping) => Some((policy.slot_that_lists(mapping), Forward { mapping, to })),
             SocketAddr::V6(_) => None,
         }));
+        // A worker's first table does not say since when it has had its forwards.
+        if before.is_none_or(|(identity, _)| identity != table.identity) {
+            self.due.values_mut().for_each(|is_new| *is_new = false);
+        }
     }
 
     pub(super) fn replace(&mut self, forwards: impl IntoIterator<Item = (SlotId, Forward)>) {

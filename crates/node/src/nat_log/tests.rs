@@ -698,3 +698,13 @@ fn nor_is_one_that_another_worker_served_before_its_slots_owner_knew() {
     fs::write(dir.path().join("other.jsonl"), log(SlotId(1), 100)).unwrap();
     assert_eq!([50, 300].map(is_certain), [true, false]);
 }
+
+#[test]
+fn a_worker_that_starts_calls_no_forward_new() {
+    let vip = "vips = [{ address = '198.51.100.1:80', backends = [{ address = '172.16.0.2:80' }] }]";
+    let config = toml::from_str::<ferry_wire::ConfigFile>(vip).unwrap().resolve([1, 2]).unwrap();
+    let (table, mut forwards) =
+        (ferry_wire::table::RoutingTable::new(0, config), forwards::Forwards::default());
+    forwards.follow(&table, &ferry_flows::Policy::of(&table));
+    assert!(matches!(forwards.take_due(at(1), &[].into())[..], [Entry::Forwarded { new: false, .. }]));
+}
