@@ -17,7 +17,9 @@ pub(super) struct Origin {
     /// The times of its first and last lines.
     pub span: Option<Gap>,
     /// Likewise, of the lines at which it had slots. A tier's workers join while the one that it replaces still serves.
-    pub serving: Option<Gap>,
+    /// They are kept by the tier that it had `named_last`, since a file can span a restore.
+    pub serving: BTreeMap<Option<Identity>, Gap>,
+    pub named_last: Option<Identity>,
     /// When it first took empty slots that may have had an earlier owner. A new tier's first have had none.
     pub succeeded_at: Option<SystemTime>,
     pub names_the_port: bool,
@@ -34,17 +36,21 @@ impl Tiers {
         // Before format 8 a file named its tier only when a slot moved. But a worker's next file begins at the very
         // time at which its last one ends.
         let mut in_order: Vec<_> =
-            files.iter_mut().filter_map(|it| Some((it.span?, it.serving, &mut it.tiers))).collect();
-        in_order.sort_by_key(|&(span, ..)| span);
+            files.iter_mut().filter_map(|it| Some((it.span?, &mut it.tiers))).collect();
+        in_order.sort_by_key(|&(span, _)| span);
         let (mut seams, mut spans) = (BTreeMap::<SystemTime, Identity>::new(), BTreeMap::new());
         for index in (0..in_order.len()).chain((0..in_order.len()).rev()) {
-            let (span, serving, tiers) = &mut in_order[index];
+            let (span, tiers) = &mut in_order[index];
             if tiers.is_empty() {
                 tiers.extend(seams.get(&span.from).or(seams.get(&span.until)));
             }
             if let Some(&tier) = tiers.first().filter(|_| tiers.len() == 1) {
                 seams.extend([(span.from, tier), (span.until, tier)]);
-                let Some(span) = serving else { continue };
+            }
+        }
+        for file in &files {
+            let only = file.tiers.first().copied().filter(|_| file.tiers.len() == 1);
+            for (tier, span) in file.serving.iter().filter_map(|(tier, span)| Some((tier.or(only)?, span))) {
                 let all = spans.entry(tier).or_insert(*span);
                 *all = Gap { from: all.from.min(span.from), until: all.until.max(span.until) };
             }
@@ -54,9 +60,8 @@ impl Tiers {
 
     /// For each file, whether it is to be left out: its tier ran beside one that has the port, or may have.
     pub fn foreign(&self) -> Vec<bool> {
-        let own: BTreeSet<_> =
-            self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers).collect();
-        let mut foreign: BTreeSet<_> = own.iter().flat_map(|&&tier| self.beside(tier)).collect();
+        let own = self.own();
+        let mut foreign: BTreeSet<_> = own.iter().flat_map(|&tier| self.beside(tier)).collect();
         foreign.extend(
             self.later()
                 .filter(|&(tier, span)| !self.claims_to_succeed(tier, span.from))
@@ -78,19 +83,24 @@ impl Tiers {
             .collect()
     }
 
-    /// The tiers that began after the logs of the port's own end, and took over no worker. The port's tier may still
+    /// The tiers that began after the logs of the port's own end, and took over none of its workers. The port's tier may still
     /// run, and its later files not have been copied yet.
     fn later(&self) -> impl Iterator<Item = (Identity, Gap)> {
-        let own = self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers);
-        let end = own.filter_map(|tier| self.spans.get(tier)).map(|span| span.until).max();
+        let own = self.own();
+        let end = own.iter().filter_map(|tier| self.spans.get(tier)).map(|span| span.until).max();
         self.spans.iter().map(|(&tier, &span)| (tier, span)).filter(move |&(tier, span)| {
-            end.is_some_and(|end| end < span.from) && self.files_of(tier).all(|file| file.tiers.len() == 1)
+            end.is_some_and(|end| end < span.from)
+                && self.files_of(tier).all(|file| file.tiers.is_disjoint(&own))
         })
     }
 
     /// Whether it `began` as one does that is restored, or founded over another.
     fn claims_to_succeed(&self, tier: Identity, began: SystemTime) -> bool {
         self.files_of(tier).any(|file| file.succeeded_at == Some(began))
+    }
+
+    fn own(&self) -> BTreeSet<Identity> {
+        self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers).copied().collect()
     }
 
     fn files_of(&self, tier: Identity) -> impl Iterator<Item = &Origin> {

@@ -135,6 +135,18 @@ fn nor_do_those_of_a_tier_that_was_restored_beside_its_original() {
     assert!(ask(&[&east[0], &east[1], &after_the_last_copy], 1500).contains("gap"));
 }
 
+#[test]
+fn nor_does_another_tiers_file_that_spans_its_restore() {
+    let east = files_of_tier(1, 1, false, &[(10, opened(1))]);
+    let took = |history, epoch| {
+        let identity = Identity { history, ..Identity::at_founding(2) };
+        Entry::Took { identity, epoch: Epoch(epoch), slots: vec![SLOT], inherited: true }
+    };
+    let west = |at: u64| file(&[(at, took(2, 1)), (at + 50, took(3, 5)), (at + 800, Entry::Alive)]);
+    assert_eq!(ask(&[&east[0], &east[1], &west(50)], 500), "1 10.. Unknown");
+    assert!(ask(&[&east[0], &east[1], &west(1000)], 1500).contains("gap"));
+}
+
 /// Not even root can read a folder whose path is too long.
 #[test]
 fn a_folder_that_cannot_be_read_does_not_hide_the_others() {
