@@ -5,7 +5,6 @@ pub mod backup;
 mod cluster;
 pub mod member;
 mod migration;
-mod recent;
 pub mod rpc;
 pub mod schema;
 mod store;
