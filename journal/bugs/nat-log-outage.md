@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["D87"]
 harm = "lost data"
 summary = "A power cut, or a disk that falls 590,000 lines behind, loses NAT log lines."
-when = "An instance's host loses power, or its disk falls about 590,000 lines behind one worker. Or a container is killed whole, and its `/dev/shm` goes with it."
+when = "An instance's host loses power, or its disk falls about 590,000 lines behind one worker. Or a container is killed whole, and its `/dev/shm` goes with it. Or an instance is killed on a full disk and restarted at once."
 effect = "The lines that were not on the disk are lost, or all that find no room. Those flows have carried traffic. `ferry who` reports that time as uncertain."
 remedy = "Give the log a disk of its own, and a container a `/dev/shm` that outlasts it. Watch `ferry_worker_nat_log_errors_total` and `ferry_worker_nat_log_lost_total`."
 +++
@@ -16,6 +16,9 @@ It is what is left of [nat-log-tail](nat-log-tail.md), by a reading of the code.
 
 ## Cause
 A flow carries traffic before its line is on a disk, and memory is finite and does not outlast the power.
+
+An independent test also found a spool left behind. A successor that starts while the dead instance's child still holds the spool does not look again, and the child then fails on the full disk.
+Those lines stay in `/dev/shm` until the next restart, and a reboot loses them. The successor should keep looking. That has no test yet.
 
 ## Fix
 None keeps all of D87, which also says that a worker never waits for the log.
