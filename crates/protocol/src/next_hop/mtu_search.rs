@@ -30,6 +30,8 @@ pub struct MtuSearch {
     mtu: usize,
     /// The largest probe that has ever been answered.
     confirmed: usize,
+    /// Whether a search has lost its first probe, and no probe has been answered since.
+    are_probes_dropped: bool,
     /// None between two searches.
     search: Option<Search>,
     probe: Option<Probe>,
@@ -59,6 +61,7 @@ impl MtuSearch {
             host,
             mtu: host,
             confirmed: 0,
+            are_probes_dropped: false,
             search: None,
             probe: None,
             probe_at: Time::ZERO,
@@ -70,9 +73,10 @@ impl MtuSearch {
         self.mtu
     }
 
-    /// The MTU, if it is less than the host knows of.
+    /// The MTU, if it is less than the host knows of. Where probes are dropped it may be stale, and a worker that
+    /// took it over could never correct it.
     pub fn found(&self) -> Option<u16> {
-        self.mtu.try_into().ok().filter(|_| self.mtu < self.host)
+        self.mtu.try_into().ok().filter(|_| self.mtu < self.host && !self.are_probes_dropped)
     }
 
     /// Another worker's figure is better than one that no probe has confirmed. If this path is wider, a new search finds that.
@@ -117,6 +121,7 @@ impl MtuSearch {
         let (Some(probe), Some(search)) = (&mut self.probe, &mut self.search) else { return };
         if number == probe.number {
             self.confirmed = self.confirmed.max(probe.bytes);
+            self.are_probes_dropped = false;
             search.largest_answered = search.largest_answered.max(Some(probe.bytes));
             if search.losses_up_to(probe.bytes) > 0 {
                 search.lost.clear();
@@ -125,6 +130,7 @@ impl MtuSearch {
         } else if probe.control == Some(number) && !probe.is_control_answered {
             probe.is_control_answered = true;
             search.lost.push(probe.bytes);
+            self.are_probes_dropped = search.largest_answered.is_none();
         }
         if let Some(bytes) = search.largest_answered.filter(|&it| it > self.mtu || search.rules_out(self.mtu))
         {
@@ -240,6 +246,18 @@ mod tests {
         }
         search.note_found_elsewhere(1400);
         assert_eq!(search.mtu(), 1500);
+    }
+
+    #[test]
+    fn a_figure_is_not_passed_on_while_all_probes_are_dropped() {
+        let mut search = MtuSearch::new(1400);
+        assert_eq!([0, 1].map(|number| search.note_echo(Time::ZERO, number, false)), [Some(1280), None]);
+        search.note_answer(1);
+        search.note_host(9000, false);
+        assert_eq!(search.found(), None);
+        search.note_echo(Time::ZERO + Duration::from_secs(1), 2, false);
+        search.note_answer(2);
+        assert_eq!(search.found(), Some(1400));
     }
 
     #[test]
