@@ -11,9 +11,9 @@ An independent test repeated [removed-tenant-joins-neighbour](removed-tenant-joi
 A switch knew a removed route's packets by their MAC address, and a bundle has none.
 
 ## Fix
-From format 8 on, the table notes whether a removed route shared a next hop with a wider one. If it did, every bundled packet from its range counts as the last holder's.
+From format 8 on, the table notes a removed route's next hops. Every packet that they bundle from its range counts as the last holder's.
 
-A wider route that is given that next hop only later is trusted to have the last holder disconnected, like a route for the range itself.
+The first attempt noted only whether the route shared a next hop with a wider one. See [tidy](tidy.md), [other-hop](other-hop.md) and [later-neighbour](later-neighbour.md).
 
 ## Cost
 Nothing tells the neighbour's own new hosts in that range from the old ones. Their bundled packets are dropped too, until the neighbour has a route for the range itself. Once a route has been removed, each bundled packet takes one more hash lookup.

@@ -170,7 +170,7 @@ mod tests {
                 prefix,
                 [0xFE; 6],
                 Some(ferry_wire::TenantId(u32::MAX)),
-                true,
+                Some(address.ip()),
                 Some([0xFE; 6])
             );
             MAX_REMOVED_ROUTES

@@ -576,3 +576,42 @@ fn a_removed_tenants_bundles_do_not_pass_for_those_of_the_neighbour_that_shared_
         assert_eq!(passed, passes);
     }
 }
+
+/// Whether a bundle from the next hop `NEW` passes, after the tier has had each of these sets of tenants.
+fn does_a_bundle_pass_after(tenants: &[&str]) -> bool {
+    let mut bench = Bench::new(&(routes("tenants", &[]) + tenants[0]));
+    for next in &tenants[1..] {
+        bench.change(&(routes("tenants", &[]) + next), &EVERYONE);
+    }
+    let (packet, now) = (udp(HOST, SERVER), bench.tier.now);
+    let length = (packet.len() as u16).to_be_bytes();
+    let bundle = [&edge::BUNDLE_HEADER[..], &length, &5001_u32.to_be_bytes(), &packet].concat();
+    bench.switches[0].handle_edge(now, now, ([192, 0, 2, NEW], 9).into(), &bundle);
+    !bench.run(5).is_empty()
+}
+
+fn narrow_tenant_at_the_new_hop() -> String {
+    tenant("narrow", 5001, &via("10.0.0.0/24", OLD).replace("192.0.2.1", "192.0.2.2"))
+}
+
+#[test]
+fn a_new_holders_bundles_pass_after_its_route_is_merged_into_its_wider_one() {
+    let [wide, range] = ["10.0.0.0/16", "10.0.0.0/24"].map(|prefix| via(prefix, NEW));
+    let both = tenant("wide", 5001, &format!("{wide} }}, {{ {range}"));
+    let wide = tenant("wide", 5001, &wide);
+    assert!(does_a_bundle_pass_after(&[&(narrow_tenant_at_the_new_hop() + &wide), &wide, &both, &wide]));
+}
+
+#[test]
+fn bundles_pass_from_a_next_hop_that_the_removed_route_never_had() {
+    let stay =
+        tenant("wide", 5001, &via("10.0.0.0/16", NEW)) + &tenant("widest", 5001, &via("10.0.0.0/8", OLD));
+    assert!(does_a_bundle_pass_after(&[&(tenant("narrow", 5001, &via("10.0.0.0/24", OLD)) + &stay), &stay]));
+}
+
+#[test]
+fn a_removed_tenants_bundles_do_not_pass_for_those_of_a_later_neighbour() {
+    let wide = tenant("wide", 5001, &via("10.0.0.0/16", NEW));
+    assert!(does_a_bundle_pass_after(&["", &wide]));
+    assert!(!does_a_bundle_pass_after(&[&narrow_tenant_at_the_new_hop(), "", &wide]));
+}

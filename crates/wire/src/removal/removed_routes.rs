@@ -1,7 +1,7 @@
 //! The routes of customers who have left, whose hosts may go on sending.
 //!
 //! If such a range lies inside another customer's, behind the same next hop, its packets would pass for that customer's.
-//! Only the frame's source MAC address tells them apart. An edge bundle has none, so all its packets from such a range are dropped.
+//! Only the frame's source MAC address tells them apart. An edge bundle has none, so all that this next hop bundles from such a range is dropped.
 
 use std::net::{IpAddr, SocketAddr};
 
@@ -15,13 +15,14 @@ use crate::removal::Removal;
 use crate::removal::hand_over::HandOver;
 use crate::routes::Routes;
 use crate::sources::Sources;
+use crate::tenant::Tenant;
 use crate::{Config, Network, TenantId};
 
 /// Beyond this many the oldest are forgotten, so that the table fits a frame.
 pub const MAX_REMOVED_ROUTES: usize = 4096;
 
-/// A VNI, a prefix, the MAC address that the route led to, its tenant if that has a name, and whether
-/// it shared a next hop with a wider route.
+/// A VNI, a prefix, the MAC address that the route led to, its tenant if that has a name, and a next hop of the route,
+/// until the range is routed there again. A route has an entry for each of its next hops.
 ///
 /// A restore adds the MAC address of the wider route that had these hosts in the lost history. It may cut that route into parts
 /// which are no wider than this one.
@@ -31,7 +32,7 @@ pub struct RemovedRoute(
     pub IpNet,
     pub [u8; 6],
     #[serde(default)] pub Option<TenantId>,
-    #[serde(default)] pub bool,
+    #[serde(default)] pub Option<IpAddr>,
     #[serde(default)] pub Option<[u8; 6]>,
 );
 
@@ -46,26 +47,48 @@ pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, 
     let losers = old.tenants.iter().filter(|it| lost.has_table(Network::from(it.id).0));
     let vnis = HashSet::from_iter(losers.map(|it| it.tenant.vni).chain([old.edge.tenants_vni]));
     let kept = HashSet::from_iter(routes(new, &vnis).map(|(entry, _)| entry));
-    let hops = HashSet::from_iter(
-        routes(new, &vnis)
-            .flat_map(|((_, it), via)| via.iter().map(move |hop| (it.0, it.1.trunc(), hop.ip()))),
-    );
     for (entry @ (Network(network), RemovedRoute(vni, prefix, mac, tenant, ..)), via) in routes(old, &vnis) {
         let Some(lost) = lost.trie(network) else { continue };
         let removed = |hosts: IpNet| {
-            let mut wider = std::iter::successors(prefix.supernet(), IpNet::supernet);
-            let shares_hop = wider.any(|it| via.iter().any(|hop| hops.contains(&(vni, it, hop.ip()))));
-            RemovedRoute(vni, hosts, mac, tenant, shares_hop, None)
+            via.iter()
+                .map(move |hop| RemovedRoute(vni, hosts, mac, tenant, Some(hop.ip().to_canonical()), None))
         };
-        let mut parts = lost.children(&prefix).map(|(part, _)| removed(part));
+        let mut parts = lost.children(&prefix).flat_map(|(part, _)| removed(part));
         // A narrower route that stays may hide part of the range.
         if lost.get_lpm(&prefix).is_some() || !kept.contains(&entry) && parts.next().is_some() {
-            all.push(removed(prefix));
+            all.extend(removed(prefix));
         } else {
             all.extend(parts);
         }
     }
     all.drain(..all.len().saturating_sub(MAX_REMOVED_ROUTES));
+}
+
+/// Takes in tenants that have been added or changed.
+pub(crate) fn note_tenants<'a>(all: &mut [RemovedRoute], tenants: impl Iterator<Item = &'a Tenant>) {
+    let routes = tenants
+        .flat_map(|of| of.routes.iter().map(|it| ((of.vni, it.prefix.trunc()), (it.mac, &it.via[..]))));
+    forget_reused_hops(all, routes);
+}
+
+/// Takes in the new `edge.routes`.
+pub(crate) fn note_edge(all: &mut [RemovedRoute], edge: &Edge) {
+    let routes = edge.routes.iter().map(|it| ((edge.vni(it.side), it.prefix.trunc()), (it.mac, &it.via[..])));
+    forget_reused_hops(all, routes);
+}
+
+/// A route for the range itself says that its next hops have disconnected the last holder, which stays true when that
+/// route is merged into a wider one. A part that a restore has cut from a wider route does not say so.
+fn forget_reused_hops<'a>(
+    all: &mut [RemovedRoute],
+    routes: impl Iterator<Item = ((u32, IpNet), ([u8; 6], &'a [SocketAddr]))>,
+) {
+    let routes = HashMap::from_iter(routes);
+    for RemovedRoute(vni, prefix, _, _, hop, wider) in all {
+        if let Some(&(mac, via)) = routes.get(&(*vni, prefix.trunc())) {
+            hop.take_if(|hop| *wider != Some(mac) && via.iter().any(|it| it.ip().to_canonical() == *hop));
+        }
+    }
 }
 
 /// Those of `edge.routes`, and those of the named tenants in these VNIs, each with its next hops.
@@ -75,7 +98,7 @@ fn routes<'a>(
 ) -> impl Iterator<Item = ((Network, RemovedRoute), &'a [SocketAddr])> {
     let unnamed = config.edge.routes.iter().map(|it| {
         (
-            (it.side.into(), RemovedRoute(config.edge.vni(it.side), it.prefix, it.mac, None, false, None)),
+            (it.side.into(), RemovedRoute(config.edge.vni(it.side), it.prefix, it.mac, None, None, None)),
             &it.via[..],
         )
     });
@@ -85,7 +108,7 @@ fn routes<'a>(
             (
                 (
                     named.id.into(),
-                    RemovedRoute(named.tenant.vni, it.prefix, it.mac, Some(named.id), false, None),
+                    RemovedRoute(named.tenant.vni, it.prefix, it.mac, Some(named.id), None, None),
                 ),
                 &it.via[..],
             )
@@ -93,11 +116,18 @@ fn routes<'a>(
     }))
 }
 
+/// What a removed route's packets are known by: a frame's source MAC address, or the peer that sent an edge bundle.
+#[derive(PartialEq, Eq, Hash)]
+enum Sender {
+    Mac([u8; 6]),
+    Peer(IpAddr),
+}
+
 /// The same, in the shape in which a frame is looked up.
 #[derive(Default)]
 pub struct RemovedRoutes {
-    /// For each VNI and MAC address, the number of its table. None stands for edge bundles.
-    tables: HashMap<(u32, Option<[u8; 6]>), u32>,
+    /// For each VNI and sender, the number of its table.
+    tables: HashMap<(u32, Sender), u32>,
     prefixes: PrefixTables<RemovedRoute>,
     /// The VNI, the prefix and each next hop of `edge.routes`.
     hops: HashSet<(u32, IpNet, IpAddr)>,
@@ -116,8 +146,8 @@ impl RemovedRoutes {
             let (vni, prefix) = (edge.vni(route.side), route.prefix.trunc());
             all.hops.extend(route.via.iter().map(|hop| (vni, prefix, hop.ip().to_canonical())));
         }
-        for &route @ RemovedRoute(vni, prefix, mac, _, shared_hop, _) in routes {
-            for source in [Some(mac)].into_iter().chain(shared_hop.then_some(None)) {
+        for &route @ RemovedRoute(vni, prefix, mac, _, hop, _) in routes {
+            for source in [Sender::Mac(mac)].into_iter().chain(hop.map(Sender::Peer)) {
                 let number = all.tables.len() as u32;
                 let table = *all.tables.entry((vni, source)).or_insert(number);
                 all.prefixes.set(table, prefix, Some(route));
@@ -142,7 +172,8 @@ impl RemovedRoutes {
         host: impl FnOnce() -> Option<IpAddr>,
         routes: &Routes,
     ) -> bool {
-        let Some((&table, host)) = self.tables.get(&(vni, mac)).and_then(|it| Some((it, host()?))) else {
+        let sender = mac.map_or_else(|| Sender::Peer(peer.to_canonical()), Sender::Mac);
+        let Some((&table, host)) = self.tables.get(&(vni, sender)).and_then(|it| Some((it, host()?))) else {
             return false;
         };
         let both = self.prefixes.longest(table, host).zip(routes.longest(vni, host));
