@@ -154,6 +154,20 @@ fn nor_does_that_instance_end_up_in_the_place_of_the_only_one_that_served() {
     }
 }
 
+// Known issue: journal/bugs/roll-shrinks.md
+#[test]
+#[should_panic(expected = "the roll has shrunk the tier")]
+fn a_roll_refills_an_instance_that_was_once_drained_and_serves_again() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 2, 0);
+    for command in ["drain 1", "drain 0", "fill 0"] {
+        shell.ok(command);
+    }
+    assert_eq!(status(&shell).serving(), 2);
+    roll_with(&tier, |_| ()).unwrap();
+    assert_eq!(status(&shell).serving(), 2, "the roll has shrunk the tier");
+}
+
 #[test]
 fn a_roll_stops_once_a_new_process_has_crashed_although_the_tier_has_recovered() {
     let (_turn, shell) = (take_turn(), Shell::new());
