@@ -22,7 +22,7 @@ A worker that has never had a slot exits by itself when no leader answers it (`p
 Whether the first scene had this cause is not known.
 
 ## Fix
-The second scene is mended. A new leader at once ends the back-off of a spare that was gone when it took office, if it never had a slot and had not failed before.
+The second scene is mended for the operator. A new leader at once ends the back-off of a spare that was gone when it took office, if it never had a slot and had not failed before. The log still records the failure first.
 
 It is open for a spare that is cut off while the leader stays in office. To that leader its exit looks just like a crash, so its last word would have to go through the switches, as a switch's does. The first scene is still unexplained.
 
@@ -33,3 +33,4 @@ A spare that really crashes while there is no leader, or in a leader's first two
 - `a_spare_that_leaves_while_no_leader_answers_has_not_failed` in `crates/sim/tests/races/departures.rs`
 - `a_spare_that_crashes_after_a_new_leader_has_heard_it_has_failed` in `crates/sim/tests/races/departures.rs`
 - Expected to fail: `a_spare_that_leaves_while_it_is_cut_off_from_the_leader_has_not_failed` in `crates/sim/tests/races/departures.rs`
+- Expected to fail: `the_log_counts_no_failure_for_a_spare_that_leaves_while_no_leader_answers` in `crates/sim/tests/races/departures.rs`

@@ -172,3 +172,17 @@ fn a_spare_that_leaves_while_it_is_cut_off_from_the_leader_has_not_failed() {
     let is_backed_off = script.wait(s(8)).status().size.back_off.iter().any(|it| it.instance.0 == 2);
     assert!(!is_backed_off, "an instance that left cleanly was backed off");
 }
+
+/// The status shows no back-off, but the log has one.
+// Known issue: journal/bugs/clean-exit-backed-off.md
+#[test]
+#[should_panic(expected = "an instance that left cleanly was backed off")]
+fn the_log_counts_no_failure_for_a_spare_that_leaves_while_no_leader_answers() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.back_off = TimingConfig::default().back_off;
+    let mut script = Script::silent(setup, 0);
+    script.skip(s(1)).now(&COORDINATORS, Harm::Freeze, s(8)).now(&[C], cut(&COORDINATORS), s(8));
+    script.terminate(2, ms(100)).expect_of(&["exits"], s(7), &["instance 2 exits"]);
+    let is_backed_off = script.wait(s(8)).world.cluster().is_backed_off(InstanceId(2));
+    assert!(!is_backed_off, "an instance that left cleanly was backed off");
+}

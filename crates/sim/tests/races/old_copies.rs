@@ -230,3 +230,18 @@ fn a_dead_instance_is_failed_over_though_four_switches_of_twelve_are_dead() {
         "no successor is named"
     );
 }
+
+/// The switch has joined again since the copy, so it learns of the configuration from a worker's table.
+#[test]
+fn a_switch_that_is_put_back_does_not_recover_from_a_workers_table_with_a_later_configuration() {
+    for is_configured in [false, true] {
+        let mut script = idle_tier();
+        let copy = script.world.copy_switch_disk(SwitchId(0));
+        script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(ms(500));
+        if is_configured {
+            script.configure(|config| config.timeouts.udp *= 2);
+        }
+        script.wait(s(1)).now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).restart_with(0, copy, s(4));
+        assert_eq!(has_a_life(script.wait(s(10)), 0), !is_configured);
+    }
+}
