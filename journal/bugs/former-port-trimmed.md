@@ -16,5 +16,7 @@ From format 8 on, a draining port is forgotten only if no network has more of th
 ## Cost
 A backend that still drains after thousands of later ones of its own network have been left out loses its connections.
 
+What remains is open as [churn-ends-drain](churn-ends-drain.md).
+
 ## Tests
 - `a_draining_backends_port_is_forgotten_only_for_its_own_networks_churn_and_its_flows_end_with_it` in `crates/flows/tests/slot/former_vips.rs`

@@ -24,6 +24,8 @@ Unique identifications were rejected. All workers share the 16 bits of one pair 
 
 The cost is one comparison for each packet, and a pass over the payload of those hairpinned ones. It was not timed. A router that rewrites the identifications of hairpinned fragments would have them dropped.
 
+What remains is open as [unmended-in-format-7](unmended-in-format-7.md).
+
 ## Tests
 
 - `two_tenants_hairpinned_fragments_are_not_joined` in `crates/protocol/tests/rules/hand_overs.rs`

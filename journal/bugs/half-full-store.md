@@ -16,5 +16,7 @@ The deadlines stay short until the queue has emptied.
 ## Cost
 Such a link keeps a shorter queue for the rest of its overload. The first fall still costs light senders about 20 ms of their packets.
 
+What remains is open as [half-full-first-cut](half-full-first-cut.md).
+
 ## Tests
 `light_senders_are_spared_though_the_store_is_about_half_full` in `crates/sim/tests/races/overload/fairness.rs`. They lost up to 10% in its one second, and now lose 2.5% at most.

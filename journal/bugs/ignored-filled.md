@@ -21,6 +21,8 @@ A spare that joins during the outage, or just before it, cannot be told from a s
 ## Cost
 If the outage was the firewall's repair, the spare waits until the next hop is back, or for five minutes.
 
+What remains is open as [ignored-in-outage](ignored-in-outage.md).
+
 ## Tests
 - `a_next_hops_outage_does_not_hide_that_it_ignores_a_spare` in `crates/sim/tests/races/size/destinations.rs`
 - `a_next_hop_that_stays_dead_does_not_bar_a_spare_for_ever` in `crates/sim/tests/races/size/destinations.rs`

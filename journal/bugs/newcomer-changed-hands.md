@@ -17,5 +17,7 @@ So a switch that keeps such packets says so in each renewal, with the time for w
 ## Cost
 About ten bytes in a renewal, while the switch keeps a packet from before a hand-over. A switch of format 7 does not send them, so a new worker trusts its backlog.
 
+What remains is open as [unmended-in-format-7](unmended-in-format-7.md).
+
 ## Tests
 - `a_worker_that_starts_after_a_hand_over_drops_only_what_its_switch_accepted_before_that` in `crates/protocol/tests/rules/hand_overs.rs`

@@ -17,5 +17,7 @@ After each refusal the leader halves the largest of those lists. What the restor
 With such an etcd, the history lists fewer differences, and the table remembers less of the lost one, so a second restore may withhold more.
 The routes that a comparison cuts are still one write. If they alone pass the limit, the tier waits until the limit is raised.
 
+What remains is open as [restore-cuts-too-large](restore-cuts-too-large.md).
+
 ## Tests
 - `a_comparison_that_is_too_large_for_the_log_is_shortened_and_still_withholds` in `crates/protocol/tests/rules/restores/comparisons.rs`

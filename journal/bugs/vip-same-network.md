@@ -20,6 +20,8 @@ The fix takes effect once format 8 is finalized, since format 7 does not list th
 ## Cost
 When such a VIP comes back, each worker asks each switch for a lease out of turn.
 
+What remains is open as [unmended-in-format-7](unmended-in-format-7.md).
+
 ## Tests
 - `a_packet_that_waits_while_its_vip_is_removed_does_not_reach_the_next_in_the_same_network` in `crates/protocol/tests/rules/tenants.rs`
 - `a_vip_that_comes_back_gets_the_waiting_packets_of_its_draining_flows_but_not_of_those_that_were_ended` in `crates/protocol/tests/rules/tenants.rs`

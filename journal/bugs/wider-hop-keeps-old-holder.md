@@ -16,5 +16,7 @@ From format 8 on, the check stays for a peer that only a wider route admits. To 
 ## Cost
 One more lookup for a frame that has a removed route's MAC address and source.
 
+What remains is open as [unmended-in-format-7](unmended-in-format-7.md).
+
 ## Tests
 - `the_last_holder_does_not_get_in_by_a_wider_route_through_its_next_hop` in `crates/protocol/tests/rules/hand_overs.rs`

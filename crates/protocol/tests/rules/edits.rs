@@ -341,3 +341,28 @@ fn a_configuration_that_the_log_is_slow_to_call_too_large_is_refused_all_the_sam
         );
     }
 }
+
+/// A coordinator starts at midnight with a clock that is an hour fast, and becomes the leader during a drain.
+fn assert_a_new_leader_lets_a_drain_go_on(is_set_right: bool) {
+    let draining = "'10.0.0.2:80', state = 'draining', drain_until = '1970-01-01T00:30:00Z'";
+    let tier = Tier::new(&SETTINGS.replace("'10.0.0.2:80'", draining));
+    let mut coordinator = Coordinator::new(ferry_wire::CoordinatorId(0), 1, tier.now, 3_600_000_000);
+    if is_set_right {
+        coordinator.handle_wall_clock(tier.now, 0);
+    }
+    let mut bench = Bench::led_by(tier, coordinator);
+    (0..5).for_each(|_| bench.commit());
+    assert!(!bench.has_ended(2), "a drain of half an hour ended at once");
+}
+
+#[test]
+fn a_drain_does_not_end_early_under_a_new_leader_whose_clock_has_been_set_right() {
+    assert_a_new_leader_lets_a_drain_go_on(true);
+}
+
+// Known issue: journal/bugs/fast-leader-ends-drain.md
+#[test]
+#[should_panic(expected = "a drain of half an hour ended at once")]
+fn a_drain_does_not_end_early_under_a_new_leader_whose_clock_is_still_fast() {
+    assert_a_new_leader_lets_a_drain_go_on(false);
+}

@@ -372,3 +372,36 @@ fn a_comparison_that_is_too_large_for_the_log_is_shortened_and_still_withholds()
     assert!(refusals > 0 && !restored.needs_comparison(lost.table.identity.history, lost.table.configured));
     assert!(holder(restored, 50, "10.1.0.5").is_none() && told(restored).starts_with("withheld from acme"));
 }
+
+// Known issue: journal/bugs/restore-cuts-too-large.md
+#[test]
+#[should_panic(expected = "the restore still waits")]
+fn a_restore_ends_though_the_routes_that_it_cuts_are_too_large_for_one_write() {
+    let mut lost = founded("");
+    // Each tenant fits in a write of its own.
+    let set_all = |cluster: &mut ClusterState, count: u32| {
+        for vni in 100..200 {
+            let routes = (0..count).map(|n| route(&format!("10.2.{n}.0/24"), 7)).collect();
+            set(cluster, &format!("t{vni}"), Some(Tenant { vni, routes, ..Tenant::default() }));
+        }
+    };
+    set_all(&mut lost, 10);
+    let mut tier = Tier::new("");
+    tier.cluster = lost.clone().restore(7, &Predecessor::default(), 0);
+    set_all(&mut lost, 9);
+
+    let Bench { tier, coordinator, .. } = &mut Bench::new(tier);
+    let report = Message::Report(lost.table.identity, Report::Table(lost.table.clone().into()));
+    coordinator.handle_message(tier.now, NodeId::Worker(A), report);
+    let mut is_refused = false;
+    for _ in 0..100 {
+        if let Some(Request::Write { batch, .. }) = tier.poll(coordinator).log {
+            is_refused = ferry_wire::encode(&batch).len() >= 4096;
+            coordinator.handle_log(tier.now, if is_refused { Reply::TooLarge } else { Reply::Written });
+        }
+    }
+    assert!(!is_refused, "the restore still waits");
+    assert!(
+        !coordinator.cluster().unwrap().needs_comparison(lost.table.identity.history, lost.table.configured)
+    );
+}

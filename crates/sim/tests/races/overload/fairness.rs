@@ -78,3 +78,24 @@ fn a_heavy_sender_whose_slot_is_parked_takes_no_time_from_the_light_ones() {
     assert!((processed_by_now - processed) as f64 > 0.98 * CARRIES && script.shed() > 5000);
     script.wait(s(5)).finish();
 }
+
+// Known issue: journal/bugs/half-full-first-cut.md
+#[test]
+#[should_panic(expected = "with a large store")]
+fn light_senders_lose_no_more_as_the_store_passes_half_full() {
+    for load in [1.2, 1.3, 1.4, 1.5, 1.6] {
+        let [large, small] = [ByteSize::mib(16), ByteSize::kib(160)].map(|store| {
+            let mut setup = Setup { packet_cost: us(100), ..Setup::plain(2) };
+            setup.config.limits.switch_store = store;
+            let mut script = Script::silent(setup, 0);
+            let senders = Senders::open(&mut script);
+            script.wait(ms(100)).world.transcript = Transcript::new(Detail::Packets);
+            senders.send(&mut script, load, s(1));
+            share_lost_of_slot_0(&script.wait(ms(300)).world.transcript)
+        });
+        assert!(
+            small <= large + 0.005,
+            "light senders lost {small} at {load}, and {large} with a large store"
+        );
+    }
+}

@@ -186,3 +186,27 @@ fn a_drain_needs_room_for_timed_out_flows_until_they_may_give_way() {
     ask_unforced(script.wait(s(35)), Goal::Drain(InstanceId(0)));
     assert_eq!(script.wait(s(5)).serving(), [1]);
 }
+
+// Known issue: journal/bugs/ignored-in-outage.md
+#[test]
+#[should_panic(expected = "the ignored spare was filled")]
+fn an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.wait(s(2));
+    [0, 2].into_iter().for_each(|instance| ignore(&mut script, instance));
+    ignore(script.wait(s(3)).terminate(1, ms(10)), 1);
+    ask_unforced(script.wait(s(8)), Goal::Scale(2));
+    assert!(!script.wait(s(5)).serving().contains(&1), "the ignored spare was filled");
+}
+
+// Known issue: journal/bugs/ignored-in-outage.md
+#[test]
+#[should_panic(expected = "the ignored spare was filled")]
+fn an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next_hops_outage() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.wait(s(2));
+    [0, 2].into_iter().for_each(|instance| ignore(&mut script, instance));
+    script.wait(s(3)).now(&COORDINATORS, Harm::Crash, ms(100));
+    ask_unforced(script.wait(s(8)), Goal::Scale(2));
+    assert!(!script.wait(s(5)).serving().contains(&1), "the ignored spare was filled");
+}
