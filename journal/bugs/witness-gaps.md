@@ -23,14 +23,14 @@ unless it has since used as many epochs. It does nothing about the leader's own 
 
 A witness that has just started could withhold its position until it has heard the workers. That was not built. It would not help while the partition hides the successor from the switches too.
 
-## The argument that the rest is a limit
+## What it would cost to mend the rest
 In the test, A is the fenced worker and B its successor. The log and the switches are put back while B is cut off. The leader revives A. The switches are then put back once more, and come up on B's side of a partition.
 
 - A, the log and the coordinators see just what they would if there had been no failover, the hosts had only restarted, and B had died. There A must get its lease back, and must keep it when the switches that it knows fall silent.
 - B and the switches see just what they would if the switches had been put back once, and the coordinators had stayed down. There B must get its lease back, or no traffic passes without a leader.
 
 No disk and no running node on either side holds anything that the other run lacks. So either both serve here, or one of them stays idle in a run in which it is the only owner.
-This has had no independent check. It does not cover a successor that hears the switches all along, and not the coordinators. There the switches join the old log before they hear it, so the fenced worker serves, though alone.
+An independent reading found that this makes it no limit, since one owner ranks above traffic without a leader. The argument also does not cover a successor that hears the switches all along, and not the coordinators. There the switches join the old log before they hear it, so the fenced worker serves, though alone.
 
 ## Tests
 - Expected to fail: `nor_if_its_leader_goes_on_hearing_only_the_fenced_worker` in `crates/sim/tests/races/old_copies.rs`

@@ -24,4 +24,3 @@ An independent test upgraded a tier of 1f2b04bf to 84227839 under traffic, rolle
 - `ferry roll --resume` once replaced a lost host with a drained instance, though there was a spare.
 - SIGTERM during 5.6 s without ARP once lost 697 packets, and 530 at 1f2b04bf.
 - A revoked instance that is filled between step 2 of a rotation and the copying of its files is still cut off.
-- A refused `ferry backup` or `ferry restore` exits with 1, and not 2.
