@@ -347,7 +347,10 @@ fn a_scale_during_an_outage_fences_nobody() {
 #[test]
 #[should_panic(expected = "log: fenced")]
 fn nor_does_a_scale_after_which_most_switches_restart() {
-    let mut script = tier(5, 1);
+    // This scene shows the bug only on links that use datagrams.
+    let rings = on_rings().then_some(ferry_sim::Rings { bytes: 0, ..ferry_sim::Rings::PLAIN });
+    let mut script = Script::with(Setup { threads: vec![1; 6], rings, ..Setup::plain(10) });
+    assert_eq!(script.begin(Goal::Scale(5)).skip(s(2)).serving().len(), 5);
     script.unplug(&workers(0..3), s(22)).wait(s(4)).begin(Goal::Scale(6)).wait(s(2));
     script.now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2)).now(&SWITCHES[1..2], Harm::Crash, ms(100));
     script.expect_of(&["fenced"], s(20), &[]);
