@@ -53,3 +53,8 @@ Seeds 1944001727 and 1944001322 fail and have no entry. Nor have the false repor
 | witness-gaps, restored-range | Not limits, and rightly open. They show that a right answer costs availability or a word from the operator, and the design pays both. |
 | stall-sheds | It holds for lateness, and gives no reason to shed. |
 | nat-log-outage, own-etcd-rewind | They claim no more than they show, and are rightly open. |
+
+## Since that review
+
+The three looser changes are put right, and most of the remainders and both seeds now have open entries. The rest are [listed as leads](second-fixes-of-format-8.md#leads-that-have-no-file-yet). no-revival is an open bug again.
+The new marked race of [diluted-by-restart](../bugs/diluted-by-restart.md) did not show its bug on rings, for a reason that was not traced, so it now uses datagrams in both builds. That change has had no second reader.
