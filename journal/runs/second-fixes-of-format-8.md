@@ -2,6 +2,18 @@
 
 These are the fixes since 7c1b21b0.
 
+## Cost
+1f2b04bf and 9db3a0bc ran in turn, by [the method of the first fixes](first-fixes-of-format-8.md#cost), on a slower machine. The demo's scenario and `eighth` passed every time, the latter at 3.25 Mpps.
+
+| `eighth`, three runs each | 1f2b04bf | 9db3a0bc |
+| --- | --- | --- |
+| ns a packet in an instance | 806, 748, 745 | 807, 811, 820 |
+| ns a packet in a switch | 350, 323, 329 | 341, 357, 348 |
+| longest delay of a moved flow, ms | 28, 6, 6 | 4, 9, 4 |
+| slowest operation, s | 0.41, 0.27, 0.31 | 0.34, 0.34, 0.33 |
+
+By the medians, a packet costs 8% more in an instance and 6% more in a switch. The first is just beyond the old build's range, and the second is within it. Which fix costs that was not measured.
+
 ## What was checked
 An independent test upgraded a tier of 1f2b04bf under traffic to a build with most of them, rolled it back, upgraded it again and finalized it. No connection was reset, and no packet was lost.
 Three independent tests of the fixes themselves found 21 bugs, of which the fixes had caused 11. Two fixes were undone: see [own-etcd-rewind](../bugs/own-etcd-rewind.md) and [stall-sheds](../bugs/stall-sheds.md).
