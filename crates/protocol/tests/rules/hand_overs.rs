@@ -615,3 +615,17 @@ fn a_removed_tenants_bundles_do_not_pass_for_those_of_a_later_neighbour() {
     assert!(does_a_bundle_pass_after(&["", &wide]));
     assert!(!does_a_bundle_pass_after(&[&narrow_tenant_at_the_new_hop(), "", &wide]));
 }
+
+#[test]
+fn a_range_moves_in_two_steps_unless_its_last_holder_was_behind_the_old_next_hop() {
+    let elsewhere = tenant("narrow", 5001, &via("10.0.0.0/24", OLD));
+    for (narrow, interim_hop) in [(elsewhere, NEW), (narrow_tenant_at_the_new_hop(), 3)] {
+        let with = |route: &str| routes("tenants", &[]) + &tenant("wide", 5001, route);
+        let wide = via("10.0.0.0/16", NEW);
+        let mut bench = Bench::new(&(with(&wide) + &narrow));
+        bench.change(&with(&wide), &EVERYONE);
+        bench.begin(&with(&format!("{wide} }}, {{ {}", via("10.0.0.0/24", 3))));
+        let interim = &bench.tier.cluster.table.config.tenants.get("wide").unwrap().tenant;
+        assert_eq!(interim.routes[1].via, [SocketAddr::from(([192, 0, 2, interim_hop], 4789))]);
+    }
+}

@@ -92,7 +92,8 @@ impl ClusterState {
             if let Some(&old) = wider.clone().find_map(|prefix| old_routes.get(&prefix))
                 && !hops(route).difference(&hops(old)).all(|&hop| is_peer(hop))
                 // Behind the old next hop, those addresses may be another customer's hosts.
-                && !wider.take_while(|&it| it != old.prefix.trunc()).any(|it| others.contains(&it))
+                && !wider.take_while(|&it| it != old.prefix.trunc()).any(|it| {
+hops(old).into_iter().map(Some).chain([None]).any(|hop| others.contains(&(it, hop)))})
             {
                 announced.extend(hops(route));
                 *route = TenantRoute { prefix: route.prefix, ..old.clone() };
@@ -102,18 +103,18 @@ impl ClusterState {
         (!announced.is_empty()).then_some(interim)
     }
 
-    /// The prefixes in a VNI that any other customer has, or is remembered to have had.
-    fn others_ranges(&self, name: &str, vni: u32) -> BTreeSet<IpNet> {
+    /// The prefixes in a VNI that any other customer has, and those that one has had, each with a next hop that it was behind.
+    fn others_ranges(&self, name: &str, vni: u32) -> BTreeSet<(IpNet, Option<IpAddr>)> {
         let Config { tenants, edge, .. } = &self.table.config;
         let named = tenants.iter().filter(|it| it.tenant.vni == vni && it.name != name);
         let unnamed = edge.routes.iter().filter(|it| edge.vni(it.side) == vni).map(|it| it.prefix);
         let own = tenants.get(name).map(|it| it.id);
         let removed = self.table.removed_routes.iter();
-        let removed = removed.filter_map(|&RemovedRoute(of, prefix, _, tenant, ..)| {
-            (of == vni && tenant != own).then_some(prefix)
+        let removed = removed.filter_map(|&RemovedRoute(of, prefix, _, tenant, hop, ..)| {
+            (of == vni && tenant != own && hop.is_some()).then_some((prefix, hop))
         });
-        let all = named.flat_map(|it| &it.tenant.routes).map(|it| it.prefix).chain(unnamed).chain(removed);
-        all.map(|prefix| prefix.trunc()).collect()
+        let all = named.flat_map(|it| &it.tenant.routes).map(|it| it.prefix).chain(unnamed);
+        all.map(|prefix| (prefix, None)).chain(removed).map(|(prefix, hop)| (prefix.trunc(), hop)).collect()
     }
 
     /// The own addresses that a tenant has now and that go to nobody else, if some switch lacks all that it could use instead.
