@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D63"]
-harm = "refusal"
-summary = "The autoscaler may not grow while it does not hear an instance that serves."
-when = "The load rises while a serving instance is cut off from the coordinators."
-effect = "The others fill up, and refuse connections beside idle spares."
-remedy = "Scale by hand."
+status = "mended"
 +++
 
 # auto-unheard: the autoscaler goes by the old load of an instance that it does not hear
@@ -18,10 +11,10 @@ An independent test cut one of two serving instances off from the coordinators f
 `leader/autoscale/reading.rs` adds the last load that the unheard instance reported, so the mean stays low.
 
 ## Fix
-None was tried. The unheard slots' load could be estimated from the others'.
+Flows are hashed evenly over the slots. So the unheard slots count with at least the mean load of those that are heard, leaving out the busy time of hot slots.
 
 ## Cost
-Not known.
+If the unheard instance really has less load than the others, the tier may grow further than it needs to, up to `max`. The unheard instance itself gets no relief until it is heard, so that scene still had 284 refusals: see [unheard-source](unheard-source.md).
 
 ## Tests
 - `it_grows_while_one_instance_is_not_heard` in `crates/sim/tests/races/autoscaling.rs`

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D64"]
-harm = "refusal"
-summary = "Restarts can keep the autoscaler yielding to an old command."
-when = "After a command, the tier begins operations of its own less than a minute apart."
-effect = "The tier does not grow, and may refuse connections beside idle spares."
-remedy = "Scale by hand."
+status = "mended"
 +++
 
 # auto-yield: restarts keep the autoscaler yielding to an old command
@@ -18,10 +11,10 @@ An independent test ran one `ferry rebalance`, and then restarted an instance ev
 `leader/autoscale/mod.rs` times the yield from the last operation of any kind.
 
 ## Fix
-None was tried. It should count only an operator's operations.
+It is timed from the last operation that an operator began or cancelled, or from the last change of the wanted size.
 
 ## Cost
-Not known.
+None.
 
 ## Tests
 - `the_tiers_own_operations_do_not_prolong_its_yielding` in `crates/sim/tests/races/autoscaling.rs`

@@ -14,7 +14,7 @@ Attempts were charged when they were processed, and a backlog leaves faster than
 
 ## Fix
 
-An attempt that has waited 100 ms or more counts against the second in which it arrived. When the rate changes, the bucket's missing tokens come back at the new one.
+An attempt that has [surely](rate-quota-leaks.md) waited 100 ms or more counts against the second in which it arrived. When the rate changes, the bucket's missing tokens come back at the new one.
 
 ## What else was considered
 

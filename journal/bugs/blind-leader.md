@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D56", "D65"]
-harm = "outage"
-summary = "A leader that is cut off from the instances alone stays in office, and no slot can move."
-when = "The leader loses its path to the instances, and still reaches the switches and the log."
-effect = "Scales are refused. An instance that gets SIGTERM gives up no slot, so its connections end when it is killed."
-remedy = "Restart that coordinator."
+status = "mended"
 +++
 
 # blind-leader: a leader that hears no instance stays in office
@@ -17,8 +10,12 @@ An independent test cut the leader off from the instances alone. Nobody took ove
 ## Cause
 A leader gives way only if it misses the switches.
 
-## A fix
-The log's head could also say that the leader misses most instances, so that a follower which hears them and the switches takes over. It needs a field of its own: if every coordinator misses the instances, a deaf leader must still give way. It has not been tested.
+## Fix
+The log's head also says whether the leader misses most instances, or several that are most of those which serve. A follower takes over once it has heard them and the switches for 2 s while the head says so.
+That is a field of its own, since a leader that misses the switches must still give way when every coordinator misses the instances.
+
+## Cost
+One election, about 3 s into such a cut. The field is new in format 8, so a tier has this fix once its upgrade is finalized. A leader that misses only a few instances stays, and cannot empty those.
 
 ## Tests
-- Expected to fail: `a_leader_that_hears_no_instance_gives_way_to_a_follower_that_does` in `crates/sim/tests/races/outages.rs`
+- `a_leader_that_hears_no_instance_gives_way_to_a_follower_that_does` in `crates/sim/tests/races/outages.rs`

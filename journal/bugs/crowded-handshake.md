@@ -3,8 +3,8 @@ status = "open"
 severity = "low"
 breaks = []
 harm = "security"
-summary = "Hundreds of idle connections to the API, from many addresses or the operator's own, keep commands out."
-when = "An attacker keeps opening hundreds of silent connections to the API, from hundreds of addresses or from the operator's own."
+summary = "Hundreds of unfinished handshakes with the API, from many addresses or the operator's own, keep commands out."
+when = "An attacker keeps opening hundreds of connections to the API and sends a first byte on each, from hundreds of addresses or from the operator's own."
 effect = "Operators' commands are kept out. Traffic is unharmed."
 remedy = "Let only operators' networks reach the API."
 +++
@@ -20,6 +20,7 @@ The API keeps 256 connections, and a newcomer closed the oldest that was not an 
 
 ## Fix
 It is mended in part. A newcomer now closes a connection of the address that has the most, and first one that has made a request without the operator's token. An IPv6 /64 counts as one address.
+The kernel keeps a connection that has sent nothing to itself for 10 s (`TCP_DEFER_ACCEPT`), and after that it goes before any that has begun a handshake.
 To turn newcomers away would let idle connections do the same more cheaply, and a higher bound only asks for a faster flood.
 
 ## Cost
@@ -28,8 +29,9 @@ A pass over the connections for each newcomer, while there are 256.
 ## Tests
 - `nor_does_a_flood_of_them` in `crates/node/src/api/tests.rs`
 - `nor_does_a_silent_flood_from_another_address` in `crates/node/src/api/tests.rs`
-- `nor_does_a_silent_flood_from_the_operators_own_address` in `crates/node/src/api/tests.rs`, expected to fail
+- `nor_does_a_silent_flood_from_the_operators_own_address` in `crates/node/src/api/tests.rs`
+- `so_does_one_that_begins_a_handshake_and_never_ends_it` in `crates/node/src/api/crowding.rs`, expected to fail
 
 ## Known issue
-Connections that send nothing still look like an operator's if they come from the operator's own address, as through a shared proxy, or from 256 addresses. A flood of those during each of an operator's handshakes keeps that operator's commands out. It needs no token.
+Connections that begin a handshake still look like an operator's if they come from the operator's own address, as through a shared proxy, or from 256 addresses. A flood of those during each of an operator's handshakes keeps that operator's commands out. It needs no token.
 The tier's traffic does not use those connections. Let only operators' networks reach the API.

@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["D1"]
 harm = "wrong answer"
 summary = "After the log is lost, a former backend's UDP reaches its old clients from a port of the pool."
-when = "The log is lost, and the new configuration lacks a tenant's backend that still sends UDP to its old clients. The tier was founded anew, or no node survived, or the backup lacks the tenant or is of format 7."
+when = "The log is lost, and the new configuration lacks a tenant's backend that still sends UDP to its old clients. The tier was founded anew, or no node and no switch's disk survived, or the backup lacks the tenant or is of format 7."
 effect = "Those packets reach their client from a port of the NAT pool, instead of being refused."
 remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 +++
@@ -16,7 +16,8 @@ remedy = "Restore a recent backup, or found the new tier with the old VIPs."
 If the log and every node are lost, nothing can be done: the backend's packet is the same as one with which that host calls out. But the log can be lost while nodes survive, and their tables list the backend's port.
 A restore now [takes those ports over](../decisions/restore-comparison.md), as if their backends had been removed. A tier that is founded anew takes up to 4,096 of them from the old nodes' introductions,
 by their tenants' names, if it hears one before it deals out its slots. Such a host then cannot call out by UDP from that port for two minutes.
-That leaves out a tier that hears no survivor, and a tenant that the backup or the new file lacks. Neither has been tried.
+A restore also takes them from the table on a restarted switch's disk.
+That leaves out a new tier that hears no survivor, and a tenant that the backup or the new file lacks. Neither has been tried. Switches could offer their disks' ports to a new tier too, and the table could keep a missing tenant's ports under its name.
 The new tier does refuse such packets for `timeouts.udp`, as any successor does, so the backend is told first.
 
 ## How it showed

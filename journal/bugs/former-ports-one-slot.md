@@ -22,7 +22,16 @@ This is from a reading of the code. Former ports stay steered by destination alo
 
 ## A fix to try
 
-None has been tried. Forget a former port once no balanced flow or stream can be left. That changes its steering, so its translated flows must be carried over.
+None has been built. These were reasoned about:
+
+| idea | what stands in the way |
+| --- | --- |
+| Steer a removed port like any other, as 1f2b04bf did. | Only the client's slot knows of a stream, so [removed-vip-streams](removed-vip-streams.md) comes back, which is a wrong answer. |
+| Lend the slot another's ports. | Answers are steered by their public port, to a slot that lacks the flow. |
+| Forget a port once it is logged as [quiet](left-out-port-barred.md). | That changes its steering, and so ends the calls that it has opened meanwhile. |
+| Forget it once it has no call either. | A call can open between a slot's report and the change. It needs a step in the table during which the port opens none, and an answer from every slot. A host that always has a call is never forgotten. |
+
+The last is the one to try. It would let the refusals pass with time, but not pass the marked test, which calls at once.
 
 ## Tests
 

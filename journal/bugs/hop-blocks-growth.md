@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D63"]
-harm = "refusal"
-summary = "The tier does not grow onto spares that have lost one of two checked next hops."
-when = "The spares lose one next hop of a route that has a health check and another next hop."
-effect = "The tier stays short, and may refuse connections beside idle spares."
-remedy = "Mend the path, or scale with `--force`."
+status = "mended"
 +++
 
 # hop-blocks-growth: a spare is not filled though its flows would use another next hop
@@ -18,10 +11,12 @@ In an independent test the spares lost one of the two routers of a route with `h
 Any next hop that ignores an instance bars it, even one that its flows would avoid.
 
 ## Fix
-None was tried. A silent next hop could be passed over if all its routes are checked and have another that answers.
+A next hop does not count as ignoring an instance if each of its routes is checked, and has another next hop that answers all the instance's workers. Spares that have lost nothing are still chosen first, and `ferry status` still names the silent next hop.
 
 ## Cost
-Not known.
+The flows that move there change to the other next hop, and have one fewer to fall back on.
 
 ## Tests
 - `a_spare_that_has_lost_one_of_two_checked_next_hops_is_filled` in `crates/sim/tests/races/size/destinations.rs`
+- `a_spare_that_has_both_checked_next_hops_is_filled_first` in `crates/sim/tests/races/size/destinations.rs`
+- `one_route_that_would_not_fail_over_still_bars_a_spare` in `crates/sim/tests/races/size/destinations.rs`

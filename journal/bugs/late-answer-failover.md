@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D105", "N59", "N1"]
-harm = "wrong answer"
-summary = "After a failover, a late answer to a hairpinned lookup can reach another tenant."
-when = "Two DNS VIPs share a backend, an instance dies between two tenants' hairpinned lookups at them, and the backend answers the first late or twice."
-effect = "One tenant receives the answer to another tenant's lookup."
-remedy = "Give each VIP a backend address or port of its own."
+status = "mended"
 +++
 # After a failover, a late answer to a hairpinned lookup can reach another tenant
 
@@ -18,12 +11,23 @@ One tenant made hairpinned lookups at a DNS VIP, an instance died, and another t
 
 ## Cause
 
-This is from a reading of the code. The note that a backend may still answer a client's port dies with the slot, and the successor admits lookups after 5 s.
+The note that a backend may still answer a client's port dies with the slot, and the successor admits lookups after 5 s.
 
-## A fix to try
+## Fix
 
-None has been tried. Until the lost notes would have expired, pass a shared backend's answer only if it has the identifier of one of the flow's queries. The test shows the balancer's part: the old answer passes in the new flow.
+A balanced lookup passes no answer whose identifier it has not sent, if its backend is shared or its client is in the pool. That needs no note.
+
+Simple clients use one identifier for ever, so that is not enough. The NAT held a port down only towards the VIP that it had asked. It now also avoids that port towards the tier's other VIPs, and uses one order of ports towards all of them, so that its own successor avoids it too. This part takes effect once format 8 is finalized, since an owner and its successor must agree on the order.
+
+To hold the port down towards all VIPs without exception would be exact. But all DNS VIPs together would then get only one resolver's share of a public address, with no fault. [A narrow case](late-answer-same-id.md) is therefore left.
+
+## Cost
+
+By arithmetic, each hairpinned lookup leaves 9 more bytes in the NAT's slot for two minutes.
 
 ## Tests
 
-`a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover` in `crates/flows/tests/slot/queries.rs` is expected to fail.
+In `crates/flows/tests/slot/queries.rs`:
+
+- `a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover`
+- `a_port_that_has_asked_one_vip_does_not_ask_another_while_there_are_others_though_its_owner_has_died`

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D105", "N59"]
-harm = "wrong answer"
-summary = "A late answer to a hairpinned lookup can reach another tenant through a new VIP."
-when = "A DNS VIP is added with the backend of another, tenants use both through the NAT, and the backend answers an earlier lookup late or twice. It takes no fault."
-effect = "One tenant receives the answer to another tenant's lookup."
-remedy = "Give each VIP a backend address or port of its own."
+status = "mended"
 +++
 # A late answer to a hairpinned lookup can reach another tenant through a new VIP
 
@@ -18,12 +11,19 @@ A second VIP with the same backend was added 9 s after one tenant's hairpinned l
 
 ## Cause
 
-This is from a reading of the code. `may_send_until` in `crates/flows/src/slot/backend_streams.rs` notes nothing if the backend has only one VIP when the flow ends.
+`may_send_until` in `crates/flows/src/slot/backend_streams.rs` noted nothing if the backend had only one VIP when the flow ended.
 
-## A fix to try
+## Fix
 
-None has been tried. Always note lookups whose client is in the pool, or check the identifiers of a shared backend's answers. The test shows the balancer's part: the old answer passes in the new flow.
+A lookup whose client is in the pool is always noted. Other clients keep their ports, and for them [the check of identifiers](late-answer-failover.md) keeps the old answer out. To note their lookups too would cost a busy public resolver memory that `max_flows` does not bound.
+
+## Cost
+
+By arithmetic, each hairpinned lookup leaves 36 bytes in the balancer's slot for two minutes, and 9 more for each further identifier.
 
 ## Tests
 
-`a_late_answer_does_not_pass_in_the_flow_of_a_vip_that_was_added_since` in `crates/flows/tests/slot/queries.rs` is expected to fail.
+In `crates/flows/tests/slot/queries.rs`:
+
+- `a_late_answer_does_not_pass_in_the_flow_of_a_vip_that_was_added_since`
+- `nor_does_it_with_the_same_identifier_after_the_backend_has_changed_its_vip`

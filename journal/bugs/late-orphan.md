@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D49"]
-harm = "refusal"
-summary = "After a failover, answers that waited in a silent switch bar their server for one more timeout."
-when = "After a failover, a server's answers wait in a silent switch."
-effect = "New UDP flows to that server are refused for one more timeout."
-remedy = "None: a client that tries later is served."
+status = "mended"
 +++
 
 # late-orphan: an answer that waited in a switch bars its server for longer than a timeout
@@ -16,23 +9,20 @@ In [an audit of 30 minutes](../runs/audit-results.md#thirty-minutes-at-6c20f9a1)
 A new ping to that server was refused 12.9 s after the last of them was sent, where the timeout is 8 s.
 
 ## Cause
-An [orphan](../../docs/design/after-failover.md#udp-and-echoes) is to bar its server until that has been silent for a timeout. The slot counts that from when it processes the packet, and not from when the packet reached the tier.
+An [orphan](../../docs/design/after-failover.md#udp-and-echoes) is to bar its server until that has been silent for a timeout. The slot counted that from when it processed the packet, and not from when the packet reached the tier.
 The simulator's checker counts likewise, and so does the audit for UDP. The audit knows no orphans among echoes, and so saw it.
 
 ## Fix
-To count from the packet's arrival was tried, and remaps a flow in silence even if the age is exact. A server's later packets may go by other switches. Until the one that waited is seen, they pass for strays and leave no note.
-So the slot cannot tell that the server has fallen silent, and only the longer bar covers them.
-What is left to try is to count from the latest stray of that class in the whole slot. That needs a least age, and helps only a slot that has had no other strays.
+The bar counts from the latest moment at which the packet can have reached the tier, and two seconds more.
+
+An earlier attempt to count from the arrival remapped a flow in silence, because the server's later packets went by other switches, passed for strays and left no note.
+A slot has since come to judge each stray by the watermark whenever that is over a second behind. So those packets are noted, and the margin covers the rest. A margin of only the error of an age failed `a_streams_packet_that_was_accepted_in_time_counts_however_late_it_comes`, whose packets wait for just over a second. A packet for which the slot had stopped waiting still counts from when it is processed.
 
 ## Cost
-None, as nothing has changed.
+None is known. The least age allows for a clock that is a tenth off, so the bar can still be 2.2 s and a tenth of the wait longer than a timeout.
 
 ## Tests
-Expected to fail: `a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_packet_has_waited` in `crates/flows/tests/slot/orphans.rs`.
-`a_server_that_has_gone_on_sending_is_barred_though_its_first_packet_is_the_last_to_be_seen`, beside it, fails if the bar counts from arrival.
+In `crates/flows/tests/slot/orphans.rs`:
 
-## Known issue
-After an instance dies, if a server's UDP or ping answers to one of its flows wait in a switch that is frozen or cut off, new flows to that server in that flow's slot are refused for one timeout from when the switch is back, and not from when the server fell silent. A client that tries again after that is served.
-
-## The conditions in full
-After an instance dies, if a server's UDP or ping answers to one of its flows wait in a switch that is frozen or cut off, new flows to that server in that flow's slot are refused for one timeout from when the switch is back, and not from when the server fell silent. A client that tries again after that is served.
+- `a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_packet_has_waited`
+- `a_server_that_has_gone_on_sending_is_barred_though_its_first_packet_is_the_last_to_be_seen`

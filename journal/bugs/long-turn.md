@@ -32,6 +32,9 @@ There are two.
 ## Fix
 The first is mended unless a packet costs over 78 µs. During a hold, a turn takes 5 ms of packets, or 64 if that is more, and the rest wait for the next. In seed 1900111854 those 64 were the long turn.
 
+A source that resumed served 64 held packets of one switch before any of the next, so the last switch's oldest packet could take 56 ms. They now take short turns.
+See `a_source_that_resumes_serves_the_held_packets_of_all_switches_in_turn` in `crates/sim/tests/races/overload/hand_overs.rs`.
+
 For the second, it was tried to have a source abort a hold, once for each slot, as soon as its age and the most by which its gathered work had outrun that came to 10 ms more than `hold_deadline`. All three races below then passed.
 But it aborts a move just when the load calls for it: `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on` failed, since an overloaded source's slot moved too late. To spare a source that is saturated was not tried, and no seeds were run.
 

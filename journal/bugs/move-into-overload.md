@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B14"]
-harm = "delay"
-summary = "A move that overloads its destination can take just over 50 ms."
-when = "A move waits out its hold for a next hop that answers no pings, and leaves its destination with more traffic than it can carry."
-effect = "Held packets can take just over 50 ms."
-remedy = "Let next hops answer pings, and keep headroom when you scale in."
+status = "mended"
 +++
 
 # move-into-overload: held packets take over 50 ms at a destination that the move overloads
@@ -27,8 +20,12 @@ This is from that seed's transcript. The next hop answers no pings, and the tier
 The destination is overloaded from the release on. An overload excuses a delay only once it has lasted 50 ms, and this one had lasted 24.
 
 ## Fix
-None was tried. The destination could serve held packets before newer ones.
+A worker that is behind queues forwarded packets as if they had come 30 ms sooner, and its rings get no lead over them (`worker/queue.rs`). The lead is bounded, so forwarding cannot starve the destination's own slots.
+A hold that gathers more than 20 ms of work for one destination can still break the bound. That is [long-turn](long-turn.md).
+
+## Cost
+The destination's own packets can wait for up to 30 ms of forwarded ones that came after them.
 
 ## Tests
-Expected to fail: `the_seed_in_which_a_long_hold_ends_at_a_worker_with_no_room_passes` in `crates/sim/tests/seeds.rs`.
-`every_overloads_queue_is_short` leaves this seed to that test.
+`held_packets_pass_newer_ones_at_their_destination` in `crates/sim/tests/races/overload/hand_overs.rs` took 55 to 67 ms on UDP, and now takes 41 at most. On rings it passed already.
+There, seed 1000001941001406 took 53.4 ms at first, 50.1 with the lead alone, and passes now that rings have none.

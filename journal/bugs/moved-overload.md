@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D41"]
-harm = "delay"
-summary = "An overload that moves to another worker delays packets by 300 ms."
-when = "An overloaded worker's slots move in quick succession to an idle worker, and overload that too."
-effect = "Some packets wait about 300 ms."
-remedy = "Scale out before draining an overloaded instance."
+status = "mended"
 +++
 
 # moved-overload: packets wait over 250 ms when an overload moves to another worker
@@ -28,12 +21,23 @@ This is from that seed's transcript.
 
 The bound counts one wait in the switch and one in a worker. This packet's link waited for the destination's queue three times, and a numbered packet cannot be shed.
 
+Seeds 1947310847 and 1000001941000885 at 7c1b21b0 showed the larger part. The idle destination had room for bursts, so the fresh packets of the first slots to arrive built a queue of up to 120 ms there.
+The next slots' packets, which had already waited for 140 ms, then stood behind that queue.
+
 ## Fix
-To answer a probe at once, if nothing else of that switch is queued, changed nothing in the race below. There an idle destination is granted its first windows by a guess of 100 µs a packet, and seems to be handed far more than it carries.
-`rescue` [breaks the bound too](../decisions/floods-and-crowded-hosts.md#not-mended), by up to 9 ms. A destination could grant no room for bursts while it is being handed a backlog.
+A link that is handed the waiting packets of an overloaded worker has no room for bursts for the next 250 ms. Fresh packets wait in the switch instead, where older ones are merged in ahead of them.
+Forwarded packets also [pass newer ones](move-into-overload.md). The two changes were measured together, by the longest unexcused delay in each seed from 1942000000 on, on both transports.
+
+| | seeds | 180 ms or more | 200 or more | 220 or more |
+| --- | --- | --- | --- | --- |
+| before | 1,382 | 81 | 25 | 4 |
+| after | 1,288 | 13 | 1 | 0 |
+
+To answer a probe at once, if nothing else of that switch is queued, was tried earlier and changed nothing.
+
+## Cost
+For those 250 ms, a burst for the destination waits in the switch, and is shed sooner if the destination becomes overloaded.
+A destination that already has a burst of its own when the slots arrive keeps it, so the bound is not kept by construction.
 
 ## Tests
-Expected to fail: `a_drain_of_an_overloaded_worker_into_an_idle_one_delays_no_packet_by_over_250_ms` in `crates/sim/tests/races/overload/bounds.rs`.
-
-The race was found by a sweep, and its own transcript was not read. It has small rings and packets that cost 300 µs, and five of its 16 moments took 293 to 299 ms.
-The worst of the sweep was 313 ms at that cost, 262 ms at 150 µs, and 232 ms at 100 µs. The few runs on UDP stayed under 200 ms.
+`a_drain_of_an_overloaded_worker_into_an_idle_one_delays_no_packet_by_over_250_ms` in `crates/sim/tests/races/overload/bounds.rs`. Five of its 16 moments used to take 293 to 299 ms.

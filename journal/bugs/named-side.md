@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D62"]
-harm = "lost packets"
-summary = "An instance that has lost every named tenant's host is not emptied."
-when = "All tenants have names, and a serving instance loses its path to all their hosts."
-effect = "Its share of their packets is lost until an operator acts."
-remedy = "`ferry status` names the next hops. Drain the instance."
+status = "mended"
 +++
 
 # named-side: an instance that has lost every named tenant's host keeps its slots
@@ -18,10 +11,12 @@ In an independent test it still had all its slots after 70 s, beside an idle spa
 `detector/sides.rs` reads only `edge.routes`, and not the named tenants' routes.
 
 ## Fix
-None was tried. It should read both.
+The tenants' side is also judged by all its next hops, the named tenants' included. `detector/routes.rs` keeps them, and reads only the tenants that a change touches.
+
+The old test of `edge.routes` alone stays beside it. Otherwise one named tenant that still answered would hide the loss of the default tenant's routers.
 
 ## Cost
-Not known.
+A coordinator keeps a count for each next hop.
 
 ## Tests
 - `an_instance_that_has_lost_the_hosts_of_all_named_tenants_is_cut_off` in `crates/sim/tests/races/size/destinations.rs`

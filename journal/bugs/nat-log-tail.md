@@ -1,31 +1,33 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D87"]
-harm = "lost data"
-summary = "A kill, a power cut or a stalled disk loses the NAT log's last lines."
-when = "An instance is killed, its host loses power, or its disk falls 65,536 entries behind."
-effect = "The last 10 ms of lines are lost, or the last second, or all that find no room. Those flows have carried traffic."
-remedy = "Give the log a disk of its own, and watch `ferry_worker_nat_log_lost_total`."
+status = "mended"
 +++
 
-# nat-log-tail: flows that have carried traffic can be missing from the NAT log
+# nat-log-tail: a killed instance loses the NAT log's last lines
 
 ## How it showed
-The documents admit it. `ferry who` reports the time as uncertain, and never answers wrongly for it.
+A reading of the manual, which admitted it. A killed worker lost its last 10 ms of lines, or all that waited for a stalled disk, and those flows had carried traffic. A stall also lost every entry beyond 65,536.
+What a power cut or a far longer stall takes is still open, as [nat-log-outage](nat-log-outage.md).
 
 ## Cause
-A worker sends a flow's first packet without waiting for the disk. Its entry goes through a queue of 65,536 to another thread, which writes every 10 ms and syncs once a second.
+A worker sent a turn's packets first, and then put their entries in a queue in its own memory.
 
 ## Fix
-None has been built. Three were considered:
+A worker now records before it sends, and writes a copy of each line about a port to a spool in `/dev/shm`. A child of the instance writes what the log lacks as soon as the instance has ended, and the next instance does if the child could not.
+A recovered file has no line that says which slots a worker had, so it names flows and makes no answer certain. Behind the queue there is a backlog of 524,288 entries.
 
-- **A queue in a mapped file** would outlast a killed process. But a store to such a page can wait for the disk, which no packet thread may do. On a tmpfs it would not, and the next process could write out what is left. That is the one to try first, and it does nothing for a power cut.
-- **Holding a new flow's packets until its line is synced** would cover a power cut too, and add a sync to every connection's first packet.
-- **Refusing new flows while the queue is full** would cover a slow disk. A full disk would then stop all new connections of that instance, so it must be the operator's choice.
+These were rejected:
+
+- **A mapped file in the log's folder** needs no recovery. But a store to such a page can wait for the disk, which no packet thread may do.
+- **Holding packets until the scribe has written** makes open flows wait behind new ones. During a stall it must either stop traffic or give up.
+- **A scribe in a process of its own** dies with the instance when a whole cgroup is killed.
+- **The spool as the only queue** would save a copy, but a full `/dev/shm` would then lose the log of a sound disk.
 
 ## Cost
-Not measured.
+Only with the NAT log on. A worker encodes each line once more, and makes one more system call in a turn that opens or frees a port. That was not timed.
+An instance has one more process. A spool has about a second of lines, and with the backlog it takes up to about 250 MB for each worker during a stall (worked out from their sizes).
+A kill between the scribe's write and its note of that puts some lines in the log twice.
 
 ## Tests
+- `every_flow_that_has_carried_a_packet_is_logged_though_its_instance_is_killed` in `crates/ferry/tests/commands/watching/ending.rs`
 - `no_flow_is_missing_from_the_log_of_a_slow_disk` in `crates/node/src/nat_log/tests.rs`
+- `just_the_lines_that_a_dead_worker_had_not_written_are_recovered_once` in `crates/node/src/nat_log/tests/spool.rs`, and those beside it

@@ -1,7 +1,9 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = ["D32", "D54"]
+harm = "outage"
+summary = "With no leader and one switch dead, a second switch's restart can stop all traffic until either is back."
 when = "While no coordinator leads and one voter is dead, so many others restart that the leases lapse."
 effect = "All traffic stops until a coordinator leads or that voter is back. Flows are kept."
 remedy = "Start a coordinator, or the dead switch."
@@ -12,11 +14,12 @@ remedy = "Start a coordinator, or the dead switch."
 ## How it showed
 In an independent test no coordinator led and one switch of three was dead. A second was killed, and started 3 s later. All connections were still silent after 40 s.
 
-## Why it is a limit
+## Why part of it is a limit
 Take a second run. Switch 1 and all the workers are cut off together. The leader and switches 0 and 2 fence those workers, and give their slots to a new instance. Switch 0 is then put back to a copy from before that, and comes up on the other side of the cut.
 Switches 0 and 1 and the old workers see just what they see in the first run. If they revived the leases, the slots would have two owners, since the leader renews the new instance. To [catch up with the workers](rewound-hosts.md) would not help: nobody in reach knows better.
 
-This argument has had no independent check.
+An independent reading found that this holds only if a whole failover fits in the time for which the switch was away, which the workers can measure. With one or two serving instances, 3 s is enough.
+With more, failover waits 30 s for an outage, so the leases could be revived safely after a shorter restart. That part is a bug, and no fix has been tried.
 
 ## Tests
 - Expected to fail: `a_restarted_switch_revives_the_leases_though_another_is_dead` in `crates/sim/tests/races/old_copies.rs`

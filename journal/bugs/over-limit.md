@@ -21,7 +21,7 @@ Each slot enforces its own part, and none has less than one.
 
 ## Fix
 
-Partly mended: the parts of any limit of at least `slots` now add up to it. A lower limit should be refused when it is set. To give some slots no part would refuse their clients with nothing open.
+Partly mended: the parts of any limit of at least `slots` now add up to it. To refuse a lower limit when it is set was built, and left out: it refuses commands that 1f2b04bf takes, and mends no stored limit. To give some slots no part would refuse their clients with nothing open.
 
 ## Tests
 

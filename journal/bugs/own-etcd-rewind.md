@@ -30,10 +30,15 @@ but then nothing could fail over while one member is down.
 [The witnesses](../../docs/design/witnesses.md) keep such a log from acting, so no slot gets two owners. The restore that follows now
 [compares the log's configuration with the nodes'](../decisions/restore-comparison.md). It gives nobody what has changed hands, and lists each lost change.
 
-## What has not been tried
+## An attempt that was undone
 
-A coordinator that ran throughout still has the lost state in memory. It could write that back as a snapshot, if the log's head is one that it has passed
-through, and no connection would end. It would have to be sure that no other coordinator has more, and that nobody has led the rewound log meanwhile.
+In 15d87ea7 each coordinator kept the batches that it had seen. If it found the log at an earlier head, of a term that it knew, it wrote the missing ones again. That passed the test below, and independent tests then broke it twice:
+
+- **It spliced two histories.** A deposed leader put the head back to just what its pending write expected, and that write landed. Another coordinator took the new head for an ancestor, and wrote its later batches on top.
+  The log and every later backup then lacked a confirmed change, in silence, which is worse than this bug.
+- **One restarted coordinator was enough.** If it reached etcd first and the lost writes had changed no table, it led, and a confirmed drain was gone with no problem shown. That also happens without the attempt, and is still open.
+
+Another attempt must compare the log's batches with its own, and not only the term, and must drop a pending write once it has put anything back.
 
 ## Tests
 

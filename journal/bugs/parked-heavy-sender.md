@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D39"]
-harm = "lost packets"
-summary = "Light senders are shed while a heavy sender's slot waits for a dead destination."
-when = "A heavy sender's slot moves off an overloaded worker, and the destination dies before the log has the flip."
-effect = "The source's light senders are shed, while the heavy sender's packets wait for the destination's successor."
-remedy = "None is needed. It ends when the log records the move."
+status = "mended"
 +++
 
 # parked-heavy-sender: light senders are shed while a heavy sender's slot is parked
@@ -20,11 +13,11 @@ The switches hear of the release, so by the rules of `switch/releases.rs` they p
 Worker 0 freezes for 0.9 s, and is then overloaded by its other slots. Of the packets read from 14.2 to 15.4 s that the checker compares, the light senders lose 1,201 of 1,412, and the heavy one none of 4,579.
 
 The checker follows the log and redirects, but not parking, so it takes all of these to have waited in one queue.
-**So the fault is probably the checker's.** The parking is inferred from the messages and the code, and nobody else has checked this argument.
+So the fault is the checker's. A race now builds the scene, and shows that the source is sent none of the heavy sender's packets and spends all its time on the light ones. To shed the parked packets would have saved none of those.
 
 ## Fix
-None was tried. The checker could count a parked slot's packets on the link where they wait.
+The checker already left a packet out of its comparisons if it could not know its link. It now does so for a slot that has been released to a destination which a fault has since parted from the packet's own switch, until the move ends or a lease after the fault. The first form left the slot out at every switch until the move ended, and an independent reading found that looser than it needs to be.
+Every other rule of shedding still applies to those packets. The product is unchanged.
 
 ## Tests
-Expected to fail: `the_seed_in_which_a_heavy_senders_slot_is_parked_passes` in `crates/sim/tests/seeds.rs`.
-`every_overloads_queue_is_short` leaves this seed to that test.
+`a_heavy_sender_whose_slot_is_parked_takes_no_time_from_the_light_ones` in `crates/sim/tests/races/overload/fairness.rs`. The old checker said there that light senders had lost 5,737 packets too many.

@@ -1,29 +1,20 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["N39"]
-harm = "lost packets"
-summary = "Forwarding to a port a second time breaks its NAT flows without ending them."
-when = "A forward is removed, its host calls out from that port, and the forward is added again with `--force`."
-effect = "The NAT flows pass inbound but not outbound, and neither end is told."
-remedy = "Close those flows before adding the forward again."
+status = "mended"
 +++
-# Forwarding to a port a second time breaks its NAT flows without ending them
 
-Found by an independent test. It is not new: 1f2b04bf has it too.
+# readded-keeps-nat: forwarding to a port a second time broke its NAT flows without ending them
 
 ## How it showed
-
-A forward was removed, its host opened 20 NAT flows from the port, and that was forwarded again with `--force`. Nobody was told, inbound packets passed, and outbound ones did not. If the port had never been forwarded before, the flows were ended.
+In an independent test a forward was removed, its host opened 20 NAT flows from the port, and that was forwarded again with `--force`. Nobody was told, inbound packets passed, and outbound ones did not. 1f2b04bf has this bug too.
 
 ## Cause
+The table ended a port's translated flows only when its steering changed. A former backend's port is steered like a listed one.
 
-This is from a reading of the code. `keep_former_ports` in `crates/wire/src/vip/former_ports.rs` makes no `Removal::SourcePort` when a former port is listed again, because its steering does not change.
+## Fix
+They also end whenever the port becomes listed, in those protocols. Its balanced flows go on.
 
-## A fix to try
-
-None has been tried. End a port's translated flows whenever it becomes listed, and leave its balanced flows alone.
+## Cost
+Each slot sweeps its records once when such a backend comes back.
 
 ## Tests
-
-`a_forward_that_is_added_again_ends_the_translated_flows_from_its_port` in `crates/flows/tests/slot/reaching.rs` is expected to fail.
+- `a_forward_that_is_added_again_ends_the_translated_flows_from_its_port` in `crates/flows/tests/slot/reaching.rs`

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B16"]
-harm = "refusal"
-summary = "After a failover, some real DNS and NTP is refused for as long as other UDP."
-when = "An instance dies, and a tenant then sends a new DNS NOTIFY, UPDATE or CHAOS query, or symmetric NTP."
-effect = "The dead instance's slots refuse them for `timeouts.udp`, where plain queries pass after `timeouts.dns_ntp`."
-remedy = "Retry after `timeouts.udp`."
+status = "mended"
 +++
 # After a failover, some real DNS and NTP is refused for as long as other UDP
 
@@ -18,12 +11,22 @@ Found by an independent test. It is new since 1f2b04bf, which passes the same ca
 
 ## Cause
 
-This is from a reading of the code. `is_dns` and `Id::of` in `crates/flows/src/queries.rs` do not recognize these messages, so they get the quarantine of other UDP.
+`is_dns` and `Id::of` in `crates/flows/src/queries.rs` did not recognize these messages, so they got the quarantine of other UDP.
 
-## A fix to try
+## Fix
 
-None has been tried. Recognize those opcodes and classes, and NTP's symmetric modes, without taking other UDP at ports 53 and 123 for queries. The test covers only DNS.
+DNS now includes the opcodes NOTIFY and UPDATE, every assigned class, an update's answer that is only a header, and a request for a cookie, which has no question.
+
+Symmetric NTP is still refused for `timeouts.udp`, and rightly. To count it as queries [was tried](ntp-modes.md), and ended live associations. Since those last as long as other UDP, a successor that took them sooner would remap them.
+NTP's control messages stay ordinary UDP: their header says too little to tell them from a tunnel's packets.
+
+## Cost
+
+These flows end `timeouts.dns_ntp` after their answers, as they did in 1f2b04bf. By arithmetic, random bytes pass for DNS 15 times as often as before, which is still under once in a billion packets.
 
 ## Tests
 
-`a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries` in `crates/flows/tests/slot/queries.rs` is expected to fail.
+In `crates/flows/tests/slot/queries.rs`:
+
+- `a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries`
+- `so_it_does_the_other_exchanges_of_dns_and_they_end_as_soon`

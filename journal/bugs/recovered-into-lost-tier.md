@@ -11,7 +11,7 @@ After a lost log, the runbook of 8a53ebb8 restarts an instance and a switch on e
 Switches have [recovered from their disks](../decisions/switch-recovery.md) only since that release. One that found old workers took up its old life, and stayed a foreign node after they had gone.
 
 ## Fix
-A switch ends its life and joins afresh if it has recovered, no leader of its own history has sent it a change since, no worker has asked it for a lease within a lease's time, and the leader of another tier speaks to it.
+A switch ends its life and joins afresh if it has recovered, no leader of its own history has sent it a change since, no worker has asked it for a lease within a lease's time, and the leader of another tier [says that its owners have joined that](recovered-switch-leaves.md).
 That is what a restart at this moment would do, so it adds no new state. While it hears an old worker it stays, since the founding may have been the mistake.
 
 ## Tests

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B12", "D43"]
-harm = "wrong answer"
-summary = "An upgrade can be finalized over a switch that runs the old build."
-when = "A switch crashes, and starts on the old build in a moment with no leader. The upgrade is then finalized."
-effect = "The command says that every node speaks the new format. That switch takes no further table, and with most switches so, nothing fails over."
-remedy = "Restart that switch with the new build."
+status = "mended"
 +++
 
 # recovered-old-build: an upgrade is finalized over a switch that runs the old build
@@ -17,9 +10,16 @@ In an independent test a switch was rolled back in a second with no leader. `fer
 ## Cause
 A recovered switch took over its predecessor's entry in the table, formats included. And a node stopped in silence at a format that it lacked.
 
-## What was tried
-A build that lacked the newest format in its entry did not recover, and a node that met a format which it lacked said so and exited. The race below passed; it was not run on real processes. It is in commit 0701819d, and was [undone with the rest of that](rewound-hosts.md#why-it-was-undone).
-It sends nothing new, and could be taken back by itself.
+## Fix
+A build that lacks the newest format in its entry does not recover, and joins afresh. Any switch or worker that meets a format which it lacks says why, and exits.
+
+The builds of format 7 recover all the same. So a recovered switch also names its formats in its reports, and the leader goes by those. One that names none counts as format 7, and blocks the finalization.
+After the finalization workers do not answer the greeting of such a build, so it cannot recover, and is refused when it asks to join.
+
+## Cost
+Such a switch needs a leader. A switch of format 7 that has recovered and has never reached the leader since is not noticed, and must be restarted with the new build.
 
 ## Tests
-- Expected to fail: `a_build_that_was_rolled_back_does_not_take_the_place_of_the_newer_one` in `crates/sim/tests/races/old_copies.rs`
+- `a_build_that_was_rolled_back_does_not_take_the_place_of_the_newer_one` in `crates/sim/tests/races/old_copies.rs`
+- `a_switch_that_meets_a_format_which_it_lacks_says_so_and_exits` in `crates/protocol/tests/rules/ingress.rs`
+- `a_switch_that_has_recovered_counts_with_the_build_that_it_runs_now` in `crates/protocol/tests/rules/coordinator.rs`

@@ -17,7 +17,7 @@ A host belongs to the tenant with the longest route to it, and that next hop may
 From format 8 on, the table remembers the prefix and the MAC address of the last 4,096 routes whose hosts were removed, on either side. A switch drops a frame from that address while only a wider route to another address covers its source.
 
 To require every frame to come from its route's `mac` was rejected, because VRRP routers send from another address than the one they listen on. For the same reason a route for the range itself lifts the check. Its next hop is then trusted to have disconnected the last holder.
-Edge bundles have no MAC addresses, and are not checked.
+Edge bundles have no MAC addresses, and have [a rule of their own](bundled-old-holder.md).
 
 Once a route has been removed, this costs one hash lookup for each plain VXLAN packet.
 

@@ -25,7 +25,7 @@ To hand the packets to the next incarnation was considered and not built, since 
 A switch that restarts waits for one more write to its own disk before it joins. After a second crash it carries nothing until the witnesses are back, as was already so after the first.
 
 ## What is left
-An old copy of the disk with no leader in reach gets past both rules. To [catch up with the workers](rewound-hosts.md) would not help, since no worker knows of the join either.
+An old copy of the disk with no leader in reach gets past both rules. [Catching up with the workers](rewound-hosts.md) does not help, since no worker knows of the join either.
 It was tried to have witnesses report every stall, so that the leader logs no replacement meanwhile. That left only the first 2 s of a stall. It was undone because seed 2000000526 then took another course, and refused UDP after a quarantine
 while a switch with a stalled disk was listed and silent. That failure is not traced.
 

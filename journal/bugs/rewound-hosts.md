@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["B4", "D102"]
-harm = "wrong answer"
-summary = "If the switches' hosts are restored from snapshots, a slot can have two owners."
-when = "All switches start from copies of their directories that predate a failover or a join, while the instances run on and no coordinator leads."
-effect = "A fenced instance serves beside its successors, and resets live connections. A newer instance gets no packets. Every switch says that it is ready."
-remedy = "Empty a switch's state directory when you restore its host."
+status = "mended"
 +++
 
 # rewound-hosts: switches that start from snapshots give a slot two owners
@@ -18,27 +11,33 @@ After a growth instead of a failover, the new instance's connections passed noth
 ## Cause
 A switch trusted its own file. All three files lacked the fence, so all three voted for the fenced worker, though they heard workers with later tables. [old-copy](old-copy.md) and [forgotten-switch](forgotten-switch.md) have the same cause.
 
-## What was tried
-Commits 0701819d and 21b84d01 have a fix, with its races and its pages. With it, this bug in both forms, old-copy and forgotten-switch no longer showed on real processes.
+## Fix
+A recovered switch is not ready, and revives no lease, until it has [caught up with the workers](../../docs/design/witnesses.md#catching-up), from which it fetches the newest table.
 
-- A recovered switch asks each worker how far its table has come, and fetches the newest. The datagrams are sealed for no particular incarnation, since an old file may be wrong about both ends.
-- It is not ready, and revives no lease, until all workers have answered. After 2.2 s most instances will do, or one that held a lease. It renews a lease that still holds after 0.5 s.
-- If a late answer shows that it has renewed a fenced worker, it revives nobody until that lease has run out.
+| other way | why not |
+| --- | --- |
+| No recovery without a leader | A rewound log has no leader, so all traffic would stop until a restore, which ends every connection. |
+| Stay unready on hearing a later version | The same. And a worker that knows a later incarnation of the switch cannot be heard at all. |
+| Wait for every worker | One dead instance would keep every switch out. |
+| No vote at all until most instances have answered | Tried. In the race of a rewound log with one instance dead and one restarted, the last owner lost its lease for good. |
+| Query every worker at each recovery, and have a worker with no leader write to switches that are silent for a lease | Built, in commit 0701819d. A successor that the files lacked was not heard in time if the switches restarted within 2 s, and never if a leader renewed it. It also added datagrams to every recovery and every cut. Now the requests for leases carry the same news. |
+| Fetch the table over TCP | Firewalls need not let a switch connect to an instance. |
 
-Stricter rules failed. With no vote at all before most instances had answered, the last owner of a tier lost its lease for good. So it did in seed 1900000664, when a lease that lapsed during the wait did not count.
-To remove recovery would stop all traffic after a rewind, since that log has no leader.
+Two more rules cover a rewound log that is led for a moment, before the coordinators hear the workers. A worker counts no vote from an incarnation that its table shows to be over or never to have been.
+And no switch revives a worker whose table is no newer, and that has yet inherited from an owner whose fence it lacks. [What is left](witness-gaps.md) takes a partition as well.
 
-### Why it was undone
-The simulator has one stream of chance, so the new datagrams give other faults to every seed that sends one. Two seeds that must pass then broke the bound on time: 1910004360 took 299 ms, and 1910001291 took 644 ms.
-That looks like [stall-sheds](stall-sheds.md), but was not traced. The seed of [parked-heavy-sender](parked-heavy-sender.md) stopped showing its bug. The largest samples were not run to their end with the last form of the fix.
-To deliver those datagrams without drawing on chance made the two pass, and two other tests fail. It was rejected, since it would only hide the breaches.
-
-Two parts had been narrowed before that. A switch no longer took a newer configuration from the workers, because in seed 2334 it then carried a repeated SYN that was reset. Its backend's return had probably not been stored by the witnesses.
-The other is in [replaced-recovery](replaced-recovery.md).
-
-### What to try next
-Mend stall-sheds, or send nothing in an ordinary recovery. Each request for a lease already has the worker's version, and could also name the process that the worker knows for that incarnation.
-The switch would then query only workers that are silent or ahead. A worker would write unasked only after half a minute without a leader. This has not been built.
+## Cost
+With no leader and a silent worker, a switch is ready after 2.8 s, where that took 0.65 s. It stays unready while it hears neither most instances nor one with a lease. A worker encodes its table on its packet thread, once, if a switch needs it.
+A switch whose file lacks a configuration still waits for a leader, as before. So if that has changed since the snapshots, all traffic stops until the log is restored. To take it from the workers was tried, and worked in a race.
+It was undone because in seed 2334 such a switch then carried a repeated SYN that was reset, probably for a backend whose return the witnesses had not stored.
+A lease that has lapsed is revived no sooner than 1.1 s after the switch's start. A request for a lease is up to 23 bytes longer if its switch is silent or has recovered.
+Workers of format 7 answer no query, so among those a switch waits for a leader if its file is behind. A worker that the file lacks is heard only once the upgrade is finalized.
 
 ## Tests
-- Expected to fail: `switches_that_are_all_put_back_learn_of_a_failover_from_the_workers` in `crates/sim/tests/races/old_copies.rs`
+- `switches_that_are_all_put_back_learn_of_a_failover_from_the_workers` in `crates/sim/tests/races/old_copies.rs`
+- `they_learn_of_a_worker_that_has_joined_since` in `crates/sim/tests/races/old_copies.rs`
+- `they_do_not_take_the_word_of_the_fenced_worker_alone` in `crates/sim/tests/races/old_copies.rs`
+- `a_successor_that_is_heard_late_waits_for_the_lease_that_was_revived_meanwhile` in `crates/sim/tests/races/old_copies.rs`
+- `they_hear_a_successor_that_their_files_lack_before_they_revive_anyone` in `crates/sim/tests/races/old_copies.rs`
+- `a_rewound_log_that_is_led_before_the_successor_is_heard_gives_no_second_owner` in `crates/sim/tests/races/old_copies.rs`
+- `a_dead_instance_delays_a_recovery_by_a_lease_and_no_more` in `crates/sim/tests/races/old_copies.rs`

@@ -16,6 +16,12 @@ Most of this was mended by [the window and the deadline](../decisions/window-and
 **What is left may be a limit.** A freeze of 1 s at a load of L leaves L seconds of work, which takes L / (1 - L) seconds to clear. So packets are late for seconds at any load over two thirds, unless the tier sheds packets that it could carry, and
 a lost packet ranks above a late one. Nobody else has checked this argument, so the entry stays open.
 
+**A fix that was undone.** Commit eca4bbab cut a backlog's grace to 180 ms once its worker had been busy with it for three leases, and shed the older packets. With it the race `nor_does_it_wait_behind_a_backlog_that_is_not_shed` passed, and so did seeds 1910001689, 1955000179, 1000001947320407 and 1000001941000059.
+But it lost packets that used to be only late: a stall of T seconds at a load of L shed if T L / (1 - L) was over about 7 s. An independent reading found that this breaks D39, by which nothing is shed for a stall alone. A lost packet is worse than a late one, so the fix was taken out.
+
+No rule seems to keep both the packets and the bound. In that race the worker has 4 s of work when the cut ends, and a fresh packet may not pass its own flow's, so it is late unless something is shed.
+To shed the fresh packets and keep the old ones would lose fewer when the load has fallen, but would stop all live traffic in order to deliver packets that are seconds old. It was not built.
+
 ## How it showed
 A freeze of 300 ms shed 4,514 packets at 60% busy, and 15,580 at 73%. The autoscaler aims at 70%.
 
@@ -64,11 +70,7 @@ A gap of 5 ms between turns ends an overload, as scenarios define it, and all is
 That may be why the case `overload` had waits of 4.2 s with a fifth of its time stolen. No fix was tried: to shed through a gap, the definition and both checkers must change.
 
 ## Tests
-`the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` is expected to fail, and so is `nor_does_it_wait_behind_a_backlog_that_is_not_shed`. The others in that file pass.
-
-`the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes` in `crates/sim/tests/seeds.rs` runs seed 1955000179. It is expected to fail. For a while it passed by chance, and since 8805960b, which sheds less, a packet takes 433 ms. When it first failed, a cut and then a freeze left 2.8 s of packets at one switch. Nothing is shed, and their worker never rests.
-A packet that comes 2.4 s after the faults finds 2,700 ahead of it, and takes 268 ms. Any change of timing may hide that again, so the second race above shows the same without chance.
-Seed 1900000411 once took 268 ms too, and was put down to this bug. So `every_overloads_queue_is_short` can fail by it.
+`the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` in `crates/sim/tests/races/overload/stalls.rs` and `nor_does_it_wait_behind_a_backlog_that_is_not_shed` are expected to fail. The others in that file pass. Seeds 1910001689 and 1955000179 were marked too, and now pass with no fix of this bug, most likely because they were redrawn.
 
 ## Tests of the earlier overload control
 Those that tested its arithmetic were deleted with it.
@@ -82,11 +84,7 @@ That proves little: without these mends the first had shed in two runs of two, b
 The freeze again, before the margin had an end, on four cores of a busy machine: nothing was shed at 72 and 75% on rings, nor at 69% on UDP. At 71 to 79% on UDP, with the switches and the runner on the same three cores, three runs of six shed 21,750 to 86,809.
 The worker was then short of a core: at 2514181 four runs shed nothing, but three of them never caught up. That wants a run on idle cores.
 
-Still failing: `the_queue_that_a_stall_leaves_at_a_nearly_full_worker_is_soon_short` and `a_packet_that_comes_long_after_a_fault_does_not_wait_behind_its_backlog` in `crates/sim/tests/races/overload/stalls.rs`,
-and `a_worker_that_keeps_stalling_in_a_steep_overload_has_a_bounded_queue` and `the_queue_of_a_worker_that_has_a_sliver_of_a_core_stays_short` there too.
-The second is the seeds' long backlog as a script, and does not rest on chance: it failed with each of twelve seeds that were tried, and its packet takes 4 s.
-Whether the five seeds break the bound changes with the product. So `seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` runs three that now keep it.
-Seed 1910001689 does not, so `the_seed_in_which_a_backlog_outlasts_its_faults_by_five_seconds_passes` in `crates/sim/tests/seeds.rs` is expected to fail.
+`seeds_whose_faults_leave_a_long_backlog_pass` in `crates/sim/tests/seeds.rs` runs the five seeds that have broken the bound.
 
 ## Review
 Freezes of a worker, twice over, and of one or all switches shed nothing in the simulator at up to 90%. The runs on UDP were made, and two bugs of the fix were found: a margin with no end let a slight overload keep a stall's queue for 7 s, and a second stall was taken for the worker's capacity.

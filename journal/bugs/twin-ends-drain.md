@@ -1,29 +1,23 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["N31", "N25"]
-harm = "lost packets"
-summary = "Removing a TCP VIP ends another tenant's draining UDP flows at the same address and port."
-when = "A UDP VIP has been left out of the configuration and drains, and a TCP VIP at its address and port is removed with `vip remove`."
-effect = "All the draining UDP flows end, even if they are another tenant's."
-remedy = "Let the drain finish before removing the other VIP."
+status = "mended"
 +++
-# Removing a TCP VIP ends another tenant's draining UDP flows at the same address and port
 
-Found by an independent test. It is not new: 1f2b04bf has it too.
+# twin-ends-drain: removing a TCP VIP ended another VIP's draining UDP flows at the same address and port
 
 ## How it showed
-
-`vip remove ADDRESS/tcp` of one tenant's VIP ended all 50 of another tenant's draining UDP flows at that address. With the VIPs on different ports they went on.
+In an independent test `vip remove ADDRESS/tcp` of one tenant's VIP ended all 50 of another tenant's draining UDP flows at that address. 1f2b04bf has this bug too.
 
 ## Cause
+A VIP may still have flows of a protocol that it no longer takes, and nothing recorded whether it does. So a removal ended both protocols, unless the configuration listed a VIP for the other.
 
-This is from a reading of the code. `ended_protocols` in `crates/wire/src/removal.rs` ends both protocols unless the configuration lists a VIP for the other. It ignores tenants, and VIPs that were left out and still drain.
+## Fix
+From format 8 on, the table lists the VIPs that have ceased to take a protocol. Only their removal, or that of their backends, ends both. To compare tenants was rejected, since one tenant may have both VIPs.
 
-## A fix to try
+Format 7 kept no such record. So at the finalization, every VIP of one protocol that is alone at its address is taken to have had both.
 
-None has been tried. End the other protocol's flows only if they were the removed VIP's own.
+## Cost
+One entry in the table for each such VIP.
 
 ## Tests
-
-`removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address` in `crates/flows/tests/slot/reaching.rs` is expected to fail.
+- `removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address` in `crates/flows/tests/slot/reaching.rs`
+- `a_tcp_vip_takes_the_udp_flows_at_its_address_with_it_only_if_they_were_its_own` in `crates/protocol/tests/rules/edits.rs`

@@ -1,25 +1,20 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D54"]
-harm = "outage"
-summary = "A crashed switch whose state directory hangs never joins again."
-when = "A switch crashes, and its state directory hangs or cannot be written when it starts again."
-effect = "It does not join, and stays unready, though a coordinator leads. The other switches carry its traffic."
-remedy = "Mend the disk, or start the switch with another `--state-dir` and never go back to the old one."
+status = "mended"
 +++
 
 # unerased-table: a switch that cannot erase its table does not join
 
-## Why it is still a bug
-A state directory that works is an ordinary thing to require, and to stay out loses no packet, since the router uses the other switches. A switch refuses to start with a `--state-dir` that cannot be written, and warns when a write fails.
-But a disk that hangs shows only as a switch that stays unready. The switch could say that it is waiting for its disk, and does not. Once it does, this is a requirement.
+## How it showed
+In a scripted race, a switch whose disk hung stayed unready after a crash, though a coordinator led, and did not say why.
 
 ## Cause
-Since the fix for [replaced-recovery](replaced-recovery.md), a switch erases the table on its disk before it asks the log to replace its last incarnation. It waits for that without a limit. A disk that is merely full can still erase.
+Since the fix for [replaced-recovery](replaced-recovery.md), a switch erases the table on its disk before it asks the log to replace its last incarnation. It waited for that without a limit. A disk that is merely full can still erase.
 
 ## Fix
-None has been tried. To join after a bounded wait would bring back the lost packets of replaced-recovery, after a second crash with no leader in reach.
+It waits for five seconds, and then asks to join all the same. The leader counts no fence at that switch until its file has it, as before.
+
+## Cost
+Its old file stays, and so is like an old copy if the switch crashes again. A switch now [catches up](rewound-hosts.md) before it uses one, so that adds only to what is left of [replaced-recovery](replaced-recovery.md).
 
 ## Tests
-Expected to fail: `a_switch_whose_disk_hangs_joins_again_after_a_crash` in `crates/sim/tests/races/recoveries.rs`.
+- `a_switch_whose_disk_hangs_joins_again_after_a_crash` in `crates/sim/tests/races/recoveries.rs`

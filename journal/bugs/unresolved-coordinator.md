@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D56"]
-harm = "outage"
-summary = "One name in `--coordinators` that does not resolve keeps every coordinator from starting."
-when = "A coordinator's host is gone with its name, and the others restart."
-effect = "They exit, so nothing leads and no instance is failed over."
-remedy = "List the coordinators by address."
+status = "mended"
 +++
 
 # unresolved-coordinator: one name that does not resolve keeps every coordinator from starting
@@ -18,7 +11,10 @@ An independent test removed one host and its name, and restarted the other two c
 A coordinator resolves every name once, while it parses its arguments. It also relays requests to those addresses for life.
 
 ## Fix
-None yet. It should look the others up in the background, with `streams::Target`, as switches and instances do.
+It looks the others up in the background every two seconds, with `streams::Target`, as switches and instances do. Each new connection takes the latest addresses. Only its own name must resolve at the start, and not even that with `--listen`.
+
+## Cost
+A thread for each name. The page shows a named coordinator by its name, and no longer by its address.
 
 ## Tests
-- `a_coordinator_does_not_need_anothers_name_to_resolve` in `crates/ferry/tests/commands/configuring.rs`, expected to fail
+- `a_coordinator_does_not_need_anothers_name_to_resolve` in `crates/ferry/tests/commands/configuring.rs`

@@ -26,4 +26,29 @@ A new tier names its format in `Founded`, and the fixes send nothing extra unles
 Two fixes were undone because seeds failed with them: [a recovered switch's catch-up](../bugs/rewound-hosts.md), with the changes to fences that shared its commit, and a part of [unheard-destination](../bugs/unheard-destination.md).
 A third failure was mended, in [forgotten-backend](../bugs/forgotten-backend.md). So [stall-sheds](../bugs/stall-sheds.md) probably stands in the way of worse bugs, and should come before them.
 
+## What fresh seeds meet
+At 7c1b21b0, 9 of 3,000 fresh overload seeds failed (from 1941000000, on both transports), which is six times the guess above. The guess at the cause was wrong too.
+
+| seeds | cause |
+| --- | --- |
+| 4 | The checker took a heavier sender in a moving slot for the equal of a lighter one that stayed. |
+| 2 | [moved-overload](../bugs/moved-overload.md); one of the two was not traced |
+| 1 | [stall-sheds](../bugs/stall-sheds.md) |
+| 1 | [move-into-overload](../bugs/move-into-overload.md) |
+| 1 | [half-full-store](../bugs/half-full-store.md) |
+
+The checker weighed a sender by the busier of two fixed spans of 100 ms. A switch weighs it by its share of the queue, as the design says, and the two differ when a flow starts or stops, or the queue is seconds long.
+The checker now counts what was in the queue while the packet waited. At first it also counted as a switch does whose counts are half a queue old, and objected only if both counts showed a bias. With half of the moving slots' surviving packets counted as shed, the old form objected in 8 of 200 seeds, and so did that one.
+An independent reading found that the second count was a new excuse, so it was taken out. One fresh seed fails without it: see [stale-weights](../bugs/stale-weights.md).
+
+The mends redrew the seeds in their turn, and so found [shed-after-rest](../bugs/shed-after-rest.md), a part of [long-turn](../bugs/long-turn.md), and a fault that needs rings as small as the simulator's.
+A bundle that was longer than the ring sent the link to datagrams and back, the worker ran dry each time and never counted as overloaded, and the store filled. Bundles for a busy worker now fit its ring.
+`switches_that_keep_stalling_do_not_put_off_an_overloaded_workers_final_copies` had passed by luck too. A move waited a second for calm, and by then the stalling switches could report its destination as silent. It now waits 600 ms, so a hold can meet a backlog sooner.
+The false reports remain. Two earlier guesses changed nothing: that a short calm began the wait afresh, and that the move waited for one burst after another.
+
+One cause is the simulator's, and is left. It stops excusing a fault once the tier has drained, which can be before a switch has heard from every worker again. In seed 1000001943000653 a switch was unready for 53 ms, 0.4 s after its cut had healed.
+
+With all but the last two mends, 5 of 4,457 fresh seeds failed (from 1944000000), and none for a delay or for fairness. One was that early judgement, and one is now mended as a part of shed-after-rest.
+Three were not traced. In 1944001727, on both transports, a packet was shed after 70 ms for a worker that was not overloaded. In 1944001322 a worker lost its flows though no other was in reach.
+
 A build of `simulate` alone without optimization takes under a minute. Comparing two builds' transcripts of a seed shows at once which change redrew it.

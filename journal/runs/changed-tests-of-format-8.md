@@ -35,6 +35,6 @@ No test that passed is now marked as expected to fail. No scenario, seed number,
 ## Since that review
 
 Two of the three samples of `Wider::Queries` also run with real lookups, where 10300000000000000063 is marked for [dns-socket-remapped](../bugs/dns-socket-remapped.md). The fuzzers start in format 8, and eight tests of a slot also run with other UDP.
-The row of `orphans.rs`, the refusal in format 7 and four tests with other UDP failed when they were put back, and are [still missing](first-fixes-of-format-8.md#leads-that-have-no-file-yet). So is the third sample.
+The refusal in format 7 [is back](../bugs/checked-by-later-format.md). The row of `orphans.rs` and four tests with other UDP failed when they were put back, and are [still missing](first-fixes-of-format-8.md#leads-that-have-no-file-yet). So is the third sample.
 
 A new marked race shows what is left of [unheard-destination](../bugs/unheard-destination.md). `TOO_LARGE_TO_TEST` also has matrix-sample, and [arp-probe-lost](../bugs/arp-probe-lost.md), whose new marked test was taken out after it failed in an unexpected way. These changes have had no second reader.

@@ -20,11 +20,7 @@ An independent test upgraded a tier of 1f2b04bf to 84227839 under traffic, rolle
 - No independent test has tried the fixes to health checks, idempotency keys, the rescue on SIGTERM, narrow paths, IPv6 errors, or an operator's own etcd.
 
 ## Leads that have no file yet
-- While the active format is 7, a forced change that takes hosts from a route and migrates it is accepted, and 1f2b04bf refused it. `validate_change` seems to use the rules of format 8.
-- With payloads that are not DNS, `so_do_forged_answers_of_resolvers` leaves TCP with `PortsFull`. Three tests of late answers also find ports held for longer.
+- With payloads that are not DNS, three tests of late answers find ports held for longer. That such answers left TCP with no port is [mended](../bugs/forged-odd-answers.md).
 - `ferry roll --resume` once replaced a lost host with a drained instance, though there was a spare.
 - SIGTERM during 5.6 s without ARP once lost 697 packets, and 530 at 1f2b04bf.
 - A revoked instance that is filled between step 2 of a rotation and the copying of its files is still cut off.
-- The check that no needed removal is forgotten does not count the one that `ferry vip remove` adds.
-- `Removals::took_route` once panicked for a /32 in a build with overflow checks.
-- A refused `ferry backup` or `ferry restore` exits with 1, and not 2.

@@ -96,6 +96,9 @@ enum Command {
     Announce(announce::Options),
     /// Run one instance. On SIGTERM it drains, and then exits.
     Instance(instance::Options),
+    /// Wait for an instance to end, and write what its NAT log lacks. An instance starts this itself.
+    #[command(hide = true)]
+    NatLogRecovery(commands::nat_log_recovery::Args),
     /// Run one coordinator.
     Coordinator(coordinator::Options),
     /// Run one member of the replicated log.
@@ -143,7 +146,11 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Keys(args) => commands::keys::run(args),
         Command::Switch(options) => serve(|| switch::run(options, &())),
         Command::Announce(options) => serve(|| announce::run(options)),
-        Command::Instance(options) => serve(|| instance::run(options, &())),
+        Command::Instance(options) => {
+            let _recovery = options.nat_log.as_deref().map(commands::nat_log_recovery::start).transpose()?;
+            serve(|| instance::run(options, &()))
+        }
+        Command::NatLogRecovery(args) => commands::nat_log_recovery::run(args),
         Command::Coordinator(options) => serve(|| coordinator::run(options, &())),
         Command::LogMember(options) => serve(|| log::member::run(options)),
         Command::LogMove(moving) => commands::log_move::run(moving),

@@ -2,13 +2,20 @@
 //!
 //! A tenant's packet for a VIP or a forward leaves from a public address, and the router sends it back. Tenants share such
 //! addresses and choose their own identifications, so if a fragment is lost a switch may join two tenants' pieces (RFC 4963).
-//! Only the transport's checksum shows that. So such a packet always has one, and the switch checks it.
+//! The transport's checksum shows that, so such a packet always has one, and the switch checks it. But that misses one wrong
+//! join in 65,536, and all of them if the two senders' bytes have equal sums. So the worker also replaces the identification
+//! by a keyed hash of the payload, and the switch checks that too.
+
+use std::hash::Hasher;
 
 use ferry_wire::packet::checksum::Sum;
-use ferry_wire::packet::{Protocol, ipv4, udp};
+use ferry_wire::packet::{Protocol, icmp, ipv4, udp};
 use zerocopy::FromBytes;
 
 use crate::Policy;
+
+/// Every link carries a packet of this size whole.
+const UNFRAGMENTED_BYTES: u16 = 576;
 
 impl Policy {
     fn is_hairpinned(&self, ip: &ipv4::Header) -> bool {
@@ -19,26 +26,48 @@ impl Policy {
         is_from_pool_to_vip(source, destination) || is_from_pool_to_vip(destination, source)
     }
 
-    /// Gives a translated UDP datagram a checksum, if it has none and may come back in fragments.
+    /// Lets a switch tell whether a packet that is about to leave is whole, if it may come back in fragments.
     #[inline(always)]
-    pub(crate) fn protect_if_hairpinned(&self, ip: &ipv4::Header, datagram: &mut [u8]) {
-        if udp::Header::ref_from_prefix(datagram).is_ok_and(|(it, _)| it.checksum == udp::NO_CHECKSUM) {
-            self.add_checksum(ip, datagram);
+    pub(crate) fn protect_if_hairpinned(&self, ip: &mut ipv4::Header, payload: &mut [u8]) {
+        let lacks_checksum =
+            || ip.protocol == Protocol::Udp as u8 && payload.get(6..8) == Some(&udp::NO_CHECKSUM);
+        if ip.fragment.get() & ipv4::DONT_FRAGMENT == 0
+            && (ip.total_bytes.get() > UNFRAGMENTED_BYTES || lacks_checksum())
+        {
+            self.protect(lacks_checksum(), ip, payload);
         }
     }
 
-    #[cold]
-    fn add_checksum(&self, ip: &ipv4::Header, datagram: &mut [u8]) {
-        if ip.fragment.get() & ipv4::DONT_FRAGMENT == 0
-            && self.is_hairpinned(ip)
-            && let Some(sum) = udp_sum(ip, datagram)
-            && let Ok((header, _)) = udp::Header::mut_from_prefix(datagram)
+    #[inline(never)]
+    fn protect(&self, lacks_checksum: bool, ip: &mut ipv4::Header, payload: &mut [u8]) {
+        if !self.is_hairpinned(ip) {
+            return;
+        }
+        if lacks_checksum
+            && let Some(sum) = udp_sum(ip, payload)
+            && let Ok((header, _)) = udp::Header::mut_from_prefix(payload)
         {
             header.set_checksum(sum.checksum());
         }
+        if let Some(identification) = self.identification(ip, payload) {
+            let change = Sum::change(ip.identification.to_bytes(), identification.to_be_bytes());
+            (ip.identification, ip.checksum) = (identification.into(), change.update(ip.checksum));
+        }
     }
 
-    /// Whether a reassembled packet is one that the tier sent to itself, and is not as it was sent.
+    /// None for a packet that keeps its sender's: a short one, or an ICMP error.
+    fn identification(&self, ip: &ipv4::Header, payload: &[u8]) -> Option<u16> {
+        let is_echo = matches!(payload.first(), Some(&(icmp::ECHO_REQUEST | icmp::ECHO_REPLY)));
+        let has_flow = Protocol::from_number(ip.protocol)? != Protocol::Icmp || is_echo;
+        (has_flow && ip.total_bytes.get() > UNFRAGMENTED_BYTES).then(|| {
+            let mut hasher = self.slot_hasher;
+            hasher.write(payload);
+            hasher.finish() as u16
+        })
+    }
+
+    /// Whether a reassembled packet is one that the tier sent to itself, and is not as it was sent. Workers of format 7
+    /// keep the identification, so that counts only once a later format is active.
     pub fn is_misassembled(&self, packet: &[u8]) -> bool {
         let Some((ip, _, payload)) = ipv4::split(packet).ok().filter(|(ip, ..)| self.is_hairpinned(ip))
         else {
@@ -52,6 +81,8 @@ impl Policy {
             _ => None,
         };
         sum.is_some_and(|sum| !sum.is_right())
+            || self.format > ferry_wire::format::FIRST_TAGGED
+                && self.identification(ip, payload).is_some_and(|it| it != ip.identification.get())
     }
 }
 

@@ -25,6 +25,8 @@ const NTP_PORT: u16 = 123;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Id {
     pub value: u16,
+    /// In NTP's interleaved mode the answer repeats the query's receive timestamp instead (RFC 9769). The server chooses.
+    alternative: Option<u16>,
     /// [`DNS`] or [`NTP`].
     protocol: u8,
     is_query: bool,
@@ -37,6 +39,7 @@ impl Id {
         if is_dns(data) {
             return Some(Self {
                 value: u16::from_be_bytes([data[0], data[1]]),
+                alternative: None,
                 protocol: DNS,
                 is_query: data[2] >> 7 == 0,
             });
@@ -48,7 +51,14 @@ impl Id {
             4 => (&header[24..32], false),
             _ => return None,
         };
-        Some(Self { value: SipHasher13::new().hash(repeated) as u16, protocol: NTP, is_query })
+        let (hash, received) = (|timestamp| SipHasher13::new().hash(timestamp) as u16, &header[32..40]);
+        let alternative = (is_query && received != [0; 8]).then(|| hash(received));
+        Some(Self { value: hash(repeated), alternative, protocol: NTP, is_query })
+    }
+
+    /// For a backend's datagram, which does not show its VIP's port.
+    pub fn of_backend(datagram: &[u8]) -> Option<Self> {
+        Self::of(datagram, NTP_PORT)
     }
 }
 
@@ -57,21 +67,30 @@ fn is_ntp(&[first, stratum, _, _, delay, _, _, _, dispersion, ..]: &[u8; NTP_HEA
     (1..=4).contains(&(first >> 3 & 7)) && stratum <= 16 && matches!(delay, 0 | 0xFF) && dispersion == 0
 }
 
-/// Whether this is a standard DNS query or answer with one question of the Internet class, or an error that is only a header.
+/// Whether this is a DNS query, NOTIFY or UPDATE, or the answer to one.
 fn is_dns(data: &[u8]) -> bool {
-    let Some((&[_, _, flags, code, 0, questions, ..], mut rest)) =
+    const QUERY: u8 = 0;
+    const NOTIFY: u8 = 4;
+    const UPDATE: u8 = 5;
+    let Some((&[_, _, flags, code, 0, questions, ref counts @ ..], mut rest)) =
         data.split_first_chunk::<DNS_HEADER_BYTES>()
     else {
         return false;
     };
-    let (is_answer, opcode) = (flags >> 7 == 1, flags >> 3 & 0xF);
-    if opcode != 0 || questions != 1 {
-        return opcode == 0 && is_answer && code & 0xF != 0 && rest.is_empty();
+    let (is_answer, opcode @ (QUERY | NOTIFY | UPDATE)) = (flags >> 7 == 1, flags >> 3 & 0xF) else {
+        return false;
+    };
+    if questions != 1 {
+        // An error may be only a header, and so may any answer to an update (RFC 2136, section 3.8). A client asks for a
+        // cookie with only an OPT record (RFC 7873, section 5.4).
+        return is_answer && (code & 0xF != 0 || opcode == UPDATE) && rest.is_empty()
+            || matches!((questions, counts, rest), (0, [0, 0, 0, 0, 0, 1], [0, 0, 41, ..]));
     }
     while let [length @ 1..=63, label @ ..] = rest {
         rest = label.get(usize::from(*length)..).unwrap_or_default();
     }
-    matches!(rest, [0, _, _, 0, 1, ..])
+    // The classes are IN, CH, HS, NONE and ANY.
+    matches!(rest, [0, _, _, 0, 1 | 3 | 4 | 254 | 255, ..])
 }
 
 /// What a flow of queries has done so far. All is zero for any other flow.
@@ -125,7 +144,9 @@ impl Queries {
         self.unanswered = self.unanswered.saturating_add_signed(if from_client { 1 } else { -1 });
         let id = id.filter(|id| self.has(id.protocol));
         match id {
-            Some(id) => self.note(from_client, id),
+            Some(id) => {
+                [id.value].into_iter().chain(id.alternative).for_each(|it| self.note(from_client, it))
+            }
             None => self.flags |= UNMATCHED,
         }
         let is_lookup = !self.is_stream() && !self.has(UNMATCHED | OVERFLOWED);
@@ -134,14 +155,14 @@ impl Queries {
         if is_counted { self } else { Self::default() }
     }
 
-    fn note(&mut self, from_client: bool, id: Id) {
-        let is_new = !self.ids().contains(&id.value);
+    fn note(&mut self, from_client: bool, id: u16) {
+        let is_new = !self.ids().contains(&id);
         if is_new && !from_client {
             self.flags |= UNMATCHED;
         }
         if is_new && from_client {
             match self.ids.get_mut(usize::from(self.id_count)) {
-                Some(free) => (*free, self.id_count) = (id.value, self.id_count + 1),
+                Some(free) => (*free, self.id_count) = (id, self.id_count + 1),
                 None => self.flags |= OVERFLOWED,
             }
         }
@@ -154,6 +175,16 @@ impl Queries {
     /// Those of its queries, in their order.
     pub fn ids(&self) -> &[u16] {
         &self.ids[..MOST_IDS.min(self.id_count.into())]
+    }
+
+    /// The same, if it is a lookup of which no other answer can come.
+    pub fn all_ids(&self) -> Option<&[u16]> {
+        (self.is_brief() && !self.has(OVERFLOWED)).then(|| self.ids())
+    }
+
+    /// Whether this is an answer, and surely to none of its queries.
+    pub fn has_not_asked_for(self, id: Id) -> bool {
+        self.has(id.protocol) && !id.is_query && !self.has(OVERFLOWED) && !self.ids().contains(&id.value)
     }
 
     /// Whether there have been as many answers as queries, so that neither end waits for anything.

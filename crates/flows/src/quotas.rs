@@ -52,7 +52,16 @@ impl Quotas {
         self.parts[1] = self.parts[1].max(part);
     }
 
-    /// Counts an attempt to open a flow, and says whether it may go on. Its packet has been in the tier for `age`.
+    fn part(&self) -> f64 {
+        Some(self.parts[0].max(self.parts[1])).filter(|&part| part > 0.0).unwrap_or(1.0)
+    }
+
+    pub(crate) fn has_all_its_ports(&self, named: &Named) -> bool {
+        let ports = || self.accounts.get(&named.id).map_or(0, |account| account.ports);
+        named.tenant.max_ports.is_some_and(|quota| ports() >= allowance(quota, self.part()))
+    }
+
+    /// Counts an attempt to open a flow, and says whether it may go on. Its packet has been in the tier for `age` at least.
     pub(crate) fn admit(
         &mut self,
         named: &Named,
@@ -60,7 +69,7 @@ impl Quotas {
         now: Time,
         age: Duration,
     ) -> Result<(), Discard> {
-        let part = Some(self.parts[0].max(self.parts[1])).filter(|&part| part > 0.0).unwrap_or(1.0);
+        let (part, lacks_port) = (self.part(), needs_port && self.has_all_its_ports(named));
         let account = self.accounts.entry(named.id).or_default();
         let verdict = if named
             .tenant
@@ -68,9 +77,7 @@ impl Quotas {
             .is_some_and(|quota| !account.take_attempt(quota, part, now, age))
         {
             Err(Discard::RateQuota)
-        } else if needs_port
-            && named.tenant.max_ports.is_some_and(|quota| account.ports >= allowance(quota, part))
-        {
+        } else if lacks_port {
             Err(Discard::PortQuota)
         } else {
             Ok(())

@@ -87,6 +87,9 @@ impl Context {
         (way == Way::ToVip && self.policy.vips.has_host(source.ip())).then_some(())?;
         let reply = IpPacket { source, destination, transport: Transport::EchoReply, payload: data };
         reply.write_answer_to(&request, &mut self.reply);
+        if let Ok((ip::HeaderMut::V4(ip), message)) = ip::split_mut(&mut self.reply) {
+            self.policy.protect_if_hairpinned(ip, message);
+        }
         Some(())
     }
 

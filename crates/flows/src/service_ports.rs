@@ -19,6 +19,8 @@ pub struct ServicePorts {
     places: Vec<u128>,
     /// The same ports, and those of IPv6.
     roles: HashMap<(Network, Protocol, SocketAddr), PortRole>,
+    /// Whether any port was left out, and is not yet quiet.
+    pub may_drain_udp: bool,
 }
 
 impl ServicePorts {
@@ -34,6 +36,10 @@ impl ServicePorts {
                     .or_insert(role);
             }
         }
+        table.may_drain_udp = table
+            .roles
+            .iter()
+            .any(|(port, &role)| port.1 == Protocol::Udp && port.2.is_ipv4() && role == PortRole::LeftOut);
         let mut keys =
             Vec::from_iter(table.roles.keys().filter_map(|&(network, protocol, port)| match port {
                 SocketAddr::V4(port) => Some(key(network, protocol, port)),

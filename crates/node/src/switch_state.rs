@@ -77,7 +77,7 @@ impl StateDir {
 
     fn write(&self, save: &Save) -> io::Result<()> {
         match save {
-            Save::Position(position) => self.overwrite(POSITION, &frame(position)),
+            Save::Position(position) | Save::Probe(position) => self.overwrite(POSITION, &frame(position)),
             // A fence counts once no later process could recover without it. To erase the file does that too, and takes no space.
             Save::Table(Some(table)) => self.replace(TABLE, &frame(table)).or_else(|error| {
                 self.write(&Save::Table(None))?;
@@ -137,7 +137,7 @@ impl Writers {
     /// Never waits.
     pub fn write(&self, save: Save) {
         let writer = match save {
-            Save::Position(_) => &self.position,
+            Save::Position(_) | Save::Probe(_) => &self.position,
             Save::Table(_) => &self.table,
         };
         writer.send(save).ok();

@@ -46,6 +46,10 @@ struct VipHolder {
     network: Network,
     /// When it took the VIP over from another.
     since: Time,
+    /// When this node heard that it had left the configuration.
+    left_at: Option<Time>,
+    /// Whether its flows were ended, and not left to drain.
+    is_removed: bool,
 }
 
 impl Holders {
@@ -55,7 +59,6 @@ impl Holders {
             self.prune(now, table);
         }
         self.follow_routes(now, table, tenants);
-        self.follow_vips(now, table);
         let seen = std::mem::replace(&mut self.version, table.version);
         for (_, removal) in table.removals.iter().rev().take_while(|&&(version, _)| version > seen) {
             match *removal {
@@ -63,10 +66,21 @@ impl Holders {
                 Removal::Tenant { tenant, prefix, .. } => {
                     _ = self.losses.insert((tenant.into(), prefix.trunc()), now)
                 }
+                Removal::Vip { vip, protocol } => {
+                    for &one in protocol.each() {
+                        self.vips.entry((vip, one as u8)).and_modify(|holder| holder.is_removed = true);
+                    }
+                    continue;
+                }
                 _ => continue,
             }
             self.changed_at = now;
         }
+        self.follow_vips(now, table);
+    }
+
+    pub fn has_table(&self) -> bool {
+        self.version > 0
     }
 
     fn follow_routes(&mut self, now: Time, table: &RoutingTable, tenants: &Tenants) {
@@ -90,16 +104,23 @@ impl Holders {
         }
     }
 
+    /// A VIP has changed hands if it leads to another network, or has been removed and added again.
     fn follow_vips(&mut self, now: Time, table: &RoutingTable) {
+        self.vips.values_mut().for_each(|holder| _ = holder.left_at.get_or_insert(now));
         for vip in &table.config.vips {
             let Some(tenant) = table.config.tenant_of(vip) else { continue };
             let network = tenant.map_or(Network::BACKENDS, Network::from);
-            for &protocol in vip.protocol.each() {
-                let holder = self.vips.entry((vip.address, protocol as u8));
-                let holder = holder.or_insert(VipHolder { network, since: Time::ZERO });
-                if holder.network != network {
-                    (*holder, self.changed_at) = (VipHolder { network, since: now }, now);
+            for service in vip.protocol.each().iter().map(|&one| (vip.address, one as u8)) {
+                let (since, has_changed) = match self.vips.get(&service) {
+                    None => (Time::ZERO, false),
+                    Some(was) if was.network != network => (now, true),
+                    Some(was) if was.is_removed => (was.left_at.unwrap_or(now), true),
+                    Some(was) => (was.since, false),
+                };
+                if has_changed {
+                    self.changed_at = now;
                 }
+                self.vips.insert(service, VipHolder { network, since, left_at: None, is_removed: false });
             }
         }
     }

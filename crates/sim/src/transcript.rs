@@ -77,7 +77,9 @@ impl Transcript {
         match record {
             Record::Founded { .. } => step(format_args!("founded")),
             Record::Configured { config, .. } => step(format_args!("configured {:?}", config.limits)),
-            Record::Tenants(changes) => step(format_args!("tenants {:?}", changes.keys())),
+            Record::Tenants(changes) | Record::TenantsBeside { changes, .. } => {
+                step(format_args!("tenants {:?}", changes.keys()))
+            }
             Record::VipRemoved(removal) => step(format_args!("removed from {}", removal.vip)),
             Record::Revised(change) => step(format_args!("revised {} keys", change.differences.len())),
             Record::Finalized { format } => step(format_args!("finalized format {format}")),
@@ -90,6 +92,7 @@ impl Transcript {
             Record::Compared { .. } => step(format_args!("compared")),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
             Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),
+            Record::PortsQuiet(ports) => step(format_args!("quiet {ports:?}")),
             Record::Spread => step(format_args!("spread")),
             Record::TimeoutsFell => step(format_args!("timeouts fell")),
             Record::Health { verdicts } => step(format_args!(

@@ -1,12 +1,10 @@
 //! A sample of seeds, and the evidence that passing it means something.
 
-use std::time::Duration;
-
 use ferry_sim::traffic::Class;
 use ferry_sim::{
     AUTOSCALE_FROM, Branch, Branches, Defect, Detail, FEW_PORTS_FROM, HOUSEKEEPING_FROM, LOPSIDED_FROM,
     ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Violation, Wider, run, run_sending, survey,
-    survey_sending, us,
+    survey_sending,
 };
 
 const SAMPLE: u64 = 6000;
@@ -59,7 +57,7 @@ fn every_seed_that_ever_failed_passes() {
 /// Each has broken the bound on time: see journal/bugs/stall-sheds.md.
 #[test]
 fn seeds_whose_faults_leave_a_long_backlog_pass() {
-    for seed in [1910004360, ON_RINGS + 1920000092, 1910001291] {
+    for seed in [1910004360, ON_RINGS + 1920000092, 1910001291, 1910001689, 1955000179] {
         assert_eq!(run(seed, None, Detail::Nothing).verdict, Ok(()), "seed {seed}");
     }
 }
@@ -67,34 +65,6 @@ fn seeds_whose_faults_leave_a_long_backlog_pass() {
 fn assert_breaks_only(violation: &Violation, promise: Promise) {
     assert_eq!(violation.promise, promise, "{violation}");
     assert!(!violation.what.contains("; also "), "{violation}");
-}
-
-/// Panics with the words of a `known` issue only if the seed does no worse than to delay so many packets by so long.
-fn run_known_delay(seed: u64, most_packets: usize, longest_allowed: Duration, known: &str) {
-    let run = run(seed, None, Detail::Nothing);
-    if let Err(violation) = run.verdict {
-        assert_breaks_only(&violation, Promise::BoundedPause);
-        let (packets, longest) = run.late_packets;
-        assert!(
-            (1..=most_packets).contains(&packets) && longest <= longest_allowed,
-            "{packets} packets took up to {longest:?}: {violation}"
-        );
-        panic!("{known}: {violation}");
-    }
-}
-
-// Known issue: journal/bugs/stall-sheds.md
-#[test]
-#[should_panic(expected = "a fault's backlog outlasted its recovery")]
-fn the_seed_in_which_a_backlog_outlasts_its_faults_by_five_seconds_passes() {
-    run_known_delay(1910001689, 5, us(950_366), "a fault's backlog outlasted its recovery");
-}
-
-// Known issue: journal/bugs/stall-sheds.md
-#[test]
-#[should_panic(expected = "a fault's backlog outlasted its recovery")]
-fn the_seed_in_which_a_cut_and_a_freeze_leave_a_long_backlog_passes() {
-    run_known_delay(1955000179, 17, us(433_338), "a fault's backlog outlasted its recovery");
 }
 
 #[test]
@@ -193,36 +163,20 @@ fn a_sample_of_seeds_that_overload_workers_passes() {
     );
 }
 
-/// Two seeds of the next test's sample meet open bugs. Each is judged by a marked test of its own.
-const MOVE_INTO_OVERLOAD: u64 = OVERLOAD_FROM + 962;
-const PARKED_HEAVY_SENDER: u64 = ON_RINGS + OVERLOAD_FROM + 422;
-
 #[test]
 fn every_overloads_queue_is_short() {
-    let mut failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
+    let failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
         .map(|first| survey(first..first + SAMPLE / 6, None, threads()).failures);
-    failures[0].remove(&MOVE_INTO_OVERLOAD);
-    failures[1].remove(&PARKED_HEAVY_SENDER);
     assert_eq!(failures, [[].into(), [].into()]);
 }
 
-// Known issue: journal/bugs/move-into-overload.md
+// Known issue: journal/bugs/stale-weights.md
 #[test]
-#[should_panic(expected = "a move's backlog was served too late")]
-fn the_seed_in_which_a_long_hold_ends_at_a_worker_with_no_room_passes() {
-    run_known_delay(MOVE_INTO_OVERLOAD, 2, us(50_529), "a move's backlog was served too late");
-}
-
-// Known issue: journal/bugs/parked-heavy-sender.md
-#[test]
-#[should_panic(expected = "light senders were shed and a parked heavy one was not")]
-fn the_seed_in_which_a_heavy_senders_slot_is_parked_passes() {
-    if let Err(violation) = run(PARKED_HEAVY_SENDER, None, Detail::Nothing).verdict {
+#[should_panic(expected = "moving slots shed 17 packets more than their workers' others would have")]
+fn the_seed_in_which_a_switch_sheds_by_old_counts_passes() {
+    if let Err(violation) = run(ON_RINGS + 1942000063, None, Detail::Nothing).verdict {
         assert_breaks_only(&violation, Promise::FairShedding);
-        let rest = violation.what.strip_prefix("light senders lost ");
-        let excess = rest.and_then(|it| it.split(' ').next()?.parse::<u32>().ok());
-        assert!(excess.is_some_and(|packets| packets <= 827), "{violation}");
-        panic!("light senders were shed and a parked heavy one was not: {violation}");
+        panic!("{violation}");
     }
 }
 
@@ -287,9 +241,7 @@ fn samples_with_reused_ports_and_with_silent_switches_pass_with_real_lookups_too
     }
 }
 
-// Known issue: journal/bugs/dns-socket-remapped.md
 #[test]
-#[should_panic(expected = "a DNS socket was remapped")]
 fn the_seed_in_which_a_socket_makes_real_lookups_across_a_failover_passes() {
     if let Err(violation) = run_sending(Class::Query, 10300000000000000063, None, Detail::Nothing).verdict {
         assert_breaks_only(&violation, Promise::Stable);

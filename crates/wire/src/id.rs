@@ -85,6 +85,8 @@ impl fmt::Display for Identity {
 pub struct Incarnation(pub u32);
 
 impl Incarnation {
+    /// No table lists it. A datagram that is sent to it opens in any life of that node, and has this as its sender's too.
+    pub const ANY: Self = Self(0);
     const RECOVERY_BITS: u32 = 5;
     /// The last version of a table that can list a new life.
     pub const LAST_VERSION: u32 = u32::MAX >> Self::RECOVERY_BITS;
@@ -192,6 +194,11 @@ pub struct Peer {
 }
 
 impl Peer {
+    /// See [`Incarnation::ANY`].
+    pub fn any_life_of(node: NodeId) -> Self {
+        Self { node, incarnation: Incarnation::ANY }
+    }
+
     /// None unless it is a worker's.
     pub fn owner(self) -> Option<Owner> {
         let NodeId::Worker(worker) = self.node else { return None };

@@ -93,6 +93,8 @@ pub enum Record {
     },
     /// The slots of these [held ports](RoutingTable::held_ports) expect nothing more for earlier flows.
     PortsReleased(Vec<std::net::SocketAddrV4>),
+    /// These ports have become [quiet](crate::config::PortRole::Quiet).
+    PortsQuiet(Vec<crate::config::FormerPort>),
     /// Also fences the worker that had this name before.
     Joined {
         node: NodeId,
@@ -199,6 +201,11 @@ pub enum Record {
     },
     /// It takes effect at once, even while another change waits for [`Record::Spread`]. Since format 8.
     VipRemoved(crate::config::VipRemoval),
+    /// The same as `Tenants`, where the next record gives the default tenant these prefixes. Since format 8.
+    TenantsBeside {
+        changes: crate::tenant::Changes,
+        prefixes: Vec<ipnet::IpNet>,
+    },
 }
 
 impl Record {
@@ -345,6 +352,9 @@ pub struct Head {
     pub deaf: bool,
     /// The leader hears a foreign node, and no slot has been dealt out. If only a follower does, that takes over.
     pub wary: bool,
+    /// The leader misses most instances. A follower that hears them and the switches takes over. Since format 8.
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub misses_instances: bool,
     /// The active [format](crate::format), once there is a tier. A build that does not speak it reads no further.
     pub format: Option<u8>,
 }

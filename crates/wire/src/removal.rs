@@ -4,6 +4,7 @@
 //! configuration, in which the same address serves somebody else.
 
 pub mod hand_over;
+pub mod interim_routes;
 pub mod removed_routes;
 
 use std::collections::BTreeSet;
@@ -74,7 +75,7 @@ pub fn between(old: &Config, new: &Config) -> Vec<Removal> {
 }
 
 /// The same by the rules of a `format`. Each node works this out for itself, so all builds that speak it must agree.
-pub(crate) fn between_in(format: u8, old: &Config, new: &Config) -> Vec<Removal> {
+pub fn between_in(format: u8, old: &Config, new: &Config) -> Vec<Removal> {
     let was_gone: BTreeSet<_> = gone(old).collect();
     let backends = gone(new).filter(|it| !was_gone.contains(it));
     let mut removals: Vec<_> =
@@ -126,8 +127,8 @@ pub(crate) fn reused_vips(old: &Config, retired: &[SocketAddr], new: &Config) ->
         .collect()
 }
 
-/// A VIP may still have flows of a protocol that it no longer takes. Those end with it, unless another VIP has that protocol.
-pub fn ended_protocols(config: &Config, vip: VipId) -> VipProtocol {
+/// The protocols in which a VIP may have flows, as far as the configuration shows: all that no other VIP takes at its address.
+pub fn unclaimed_protocols(config: &Config, vip: VipId) -> VipProtocol {
     let has_twin = config.vips.iter().any(|it| it.address == vip.address && it.protocol != vip.protocol);
     if has_twin { vip.protocol } else { VipProtocol::Both }
 }
@@ -135,7 +136,7 @@ pub fn ended_protocols(config: &Config, vip: VipId) -> VipProtocol {
 fn gone(config: &Config) -> impl Iterator<Item = (SocketAddr, SocketAddr, VipProtocol)> {
     config.vips.iter().flat_map(|vip| {
         let gone = vip.backends.iter().filter(|it| it.state == BackendState::Gone);
-        gone.map(|backend| (vip.address, backend.address, ended_protocols(config, vip.id())))
+        gone.map(|backend| (vip.address, backend.address, unclaimed_protocols(config, vip.id())))
     })
 }
 
@@ -148,12 +149,21 @@ fn hosts_lost(format: u8, side: Side, old: &Edge, new: &Edge) -> Vec<IpNet> {
     if old.routes == new.routes {
         return Vec::new();
     }
+    let keeps_hosts = keeps_hosts(format, side, old, new);
+    let [before, after] =
+        [old, new].map(|edge| routes(edge, side).map(|it| (it.prefix.trunc(), it)).collect());
+    let lost = ranges(&before, &after).filter(|&(_, was, is)| !is.is_some_and(|is| keeps_hosts(was, is)));
+    IpNet::aggregate(&lost.flat_map(|(prefixes, ..)| prefixes).collect())
+}
+
+/// Tells whether hosts that go from one route to another are the same hosts.
+fn keeps_hosts(format: u8, side: Side, old: &Edge, new: &Edge) -> impl Fn(&Route, &Route) -> bool {
     let former_rule = (format == FIRST_TAGGED).then(|| format7::same_hosts(side, old, new));
-    let has_same_hosts = |was: &Route, is: &Route| match &former_rule {
+    let has_same_hosts = move |was: &Route, is: &Route| match &former_rule {
         Some(same_hosts) => same_hosts(was, is),
         None => was.mac == is.mac && !hops(was).is_disjoint(&hops(is)),
     };
-    let is_still_spoken_for = |was: &Route, hosts: IpNet| {
+    let is_still_spoken_for = move |was: &Route, hosts: IpNet| {
         let listing = |peer: &&EdgePeer| {
             peer.side == Some(side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
         };
@@ -162,14 +172,9 @@ fn hosts_lost(format: u8, side: Side, old: &Edge, new: &Edge) -> Vec<IpNet> {
             .filter(listing)
             .any(|peer| hops(was).iter().any(|hop| peer.prefix.contains(&hop.ip())))
     };
-    let [before, after] =
-        [old, new].map(|edge| routes(edge, side).map(|it| (it.prefix.trunc(), it)).collect());
-    let lost = ranges(&before, &after).filter(|&(_, was, is)| {
-        !is.is_some_and(|is| {
-            has_same_hosts(was, is) || was.prefix.contains(&is.prefix) && is_still_spoken_for(was, is.prefix)
-        })
-    });
-    IpNet::aggregate(&lost.flat_map(|(prefixes, ..)| prefixes).collect())
+    move |was, is| {
+        has_same_hosts(was, is) || was.prefix.contains(&is.prefix) && is_still_spoken_for(was, is.prefix)
+    }
 }
 
 /// Cuts the hosts that have a route `before` into ranges, each with its longest route before and after.

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::str::FromStr;
 
-use ipnet::IpNet;
+use ipnet::{IpNet, Ipv4Net};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -64,6 +64,18 @@ pub struct Endpoint {
 }
 
 impl Endpoint {
+    /// The narrowest that covers all of these, if there are any.
+    pub(crate) fn around(mut ends: impl Iterator<Item = std::net::SocketAddrV4>) -> Option<Self> {
+        let first = ends.next()?;
+        let (mut differing, mut port) = (0, Some(first.port()));
+        for end in ends {
+            differing |= end.ip().to_bits() ^ first.ip().to_bits();
+            port = port.filter(|&it| it == end.port());
+        }
+        let hosts = Ipv4Net::new(*first.ip(), u32::leading_zeros(differing) as u8).ok()?;
+        Some(Self { hosts: hosts.trunc().into(), port })
+    }
+
     fn covers(self, end: SocketAddr) -> bool {
         self.hosts.contains(&end.ip()) && self.port.is_none_or(|port| port == end.port())
     }

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use crate::api::ForeignNode;
+use crate::config::TakenPorts;
 use crate::packet::Protocol;
 use crate::selector::Selector;
 use crate::table::Version;
@@ -16,12 +18,19 @@ use crate::tenant::Name;
 use crate::{Incarnation, Owner, SlotId};
 
 /// From a coordinator to a worker. Each takes microseconds to answer, and only a kill changes anything.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Which slots do you take for your own?
     Claims,
     /// Look at some of this slot's records, from position `from`. The first is 0.
-    Walk { slot: SlotId, from: u32, purpose: Purpose },
+    Walk {
+        slot: SlotId,
+        from: u32,
+        purpose: Purpose,
+        /// A listing may leave out the flows that have none of these. A build of format 7 does not.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        only: Option<Arc<TakenPorts>>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ pub mod init;
 pub mod keys;
 pub mod log_move;
 pub mod manual;
+pub mod nat_log_recovery;
 pub mod prune;
 pub mod roll;
 pub mod status;

@@ -27,7 +27,7 @@ pub struct Args {
 }
 
 fn parse_retention(text: &str) -> Result<Duration> {
-    let keep = humantime::parse_duration(text)?;
+    let keep = ferry_wire::duration::parse(text)?;
     ensure!(keep >= Duration::from_hours(24), "give a day at least, like 180d or 6months; `m` means minutes");
     Ok(keep)
 }

@@ -12,7 +12,7 @@ use ferry_wire::config::{
     Affinity, Backend, BackendState, HealthCheck, Vip, VipId, VipName, VipProtocol, VipStatus,
 };
 use ferry_wire::format::FIRST_TAGGED;
-use ferry_wire::removal::ended_protocols;
+use ferry_wire::removal::unclaimed_protocols;
 use ferry_wire::selector::Selector;
 use serde_json::{Value, json};
 
@@ -219,7 +219,7 @@ pub fn end_flows_in_format_7(
     if client.status()?.format != FIRST_TAGGED {
         return Ok(None);
     }
-    let protocol = match ended_protocols(&client.config()?, vip).each() {
+    let protocol = match unclaimed_protocols(&client.config()?, vip).each() {
         &[only] => Some(only),
         _ => None,
     };

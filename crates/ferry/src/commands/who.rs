@@ -38,7 +38,7 @@ pub struct Args {
 }
 
 fn parse_margin(text: &str) -> Result<Duration> {
-    let margin = humantime::parse_duration(text)?;
+    let margin = ferry_wire::duration::parse(text)?;
     ensure!(margin <= Duration::from_hours(24), "give a day at most");
     Ok(margin)
 }

@@ -93,9 +93,7 @@ fn a_file_that_is_cut_within_its_last_routes_optional_keys_is_refused_and_one_th
     shell.fails("config --set longer.toml", 0, "gateway");
 }
 
-// Known issue: journal/bugs/unresolved-coordinator.md
 #[test]
-#[should_panic(expected = "cannot resolve `gone..invalid:7000`")]
 fn a_coordinator_does_not_need_anothers_name_to_resolve() {
     // A name with an empty label fails with no query. The coordinator should get as far as its keys, which are missing.
     let line = "coordinator --id 0 --coordinators 127.0.0.1:7000,gone..invalid:7000 --log 127.0.0.1:2379 --keys missing";

@@ -159,3 +159,21 @@ fn packets_wait_in_the_worker_while_the_host_has_lost_their_next_hops_link_addre
     sh("ip link set router arp on");
     (1..=50).for_each(|number| assert_eq!(next(), number));
 }
+
+#[test]
+fn none_is_lost_when_the_kernel_gives_up_on_the_link_address() {
+    let Some(scene) = Scene::new(1500) else { return };
+    let hop = hop_behind_a_cable(&scene);
+    let next = || hop.arrivals.recv_timeout(Duration::from_secs(10)).expect("all the rest are gone").2;
+    hop.send(0, 0, 100);
+    assert_eq!(next(), 0);
+
+    // The kernel now gives up after 0.3 s, and not after 3 s.
+    sh("echo 100 > /proc/sys/net/ipv4/neigh/card/retrans_time_ms && ip link set router arp off &&
+        ip neighbour flush dev card");
+    (1..=50).for_each(|number| hop.send(0, number, 100));
+    scene.passes(1, 100);
+    thread::sleep(Duration::from_millis(1500));
+    sh("ip link set router arp on");
+    (1..=50).for_each(|number| assert_eq!(next(), number));
+}

@@ -141,6 +141,33 @@ fn a_roll_leaves_an_instance_empty_that_an_operator_had_drained() {
     assert_eq!((status(&shell).size.wanted, status(&shell).instances[2].slots), (2, 0));
 }
 
+/// With no spare the drained instance has to carry the flows for a moment.
+#[test]
+fn nor_does_that_instance_end_up_in_the_place_of_the_only_one_that_served() {
+    for spares in [1, 0] {
+        let (_turn, shell) = (take_turn(), Shell::new());
+        let tier = start(&shell, 2, spares);
+        shell.ok("drain 0");
+        roll_with(&tier, |_| ()).unwrap();
+        let Status { size, instances, .. } = status(&shell);
+        assert_eq!((size.wanted, instances[0].slots, instances[0].cordoned), (1, 0, true), "{spares} spares");
+    }
+}
+
+// Known issue: journal/bugs/roll-shrinks.md
+#[test]
+#[should_panic(expected = "the roll has shrunk the tier")]
+fn a_roll_refills_an_instance_that_was_once_drained_and_serves_again() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 2, 0);
+    for command in ["drain 1", "drain 0", "fill 0"] {
+        shell.ok(command);
+    }
+    assert_eq!(status(&shell).serving(), 2);
+    roll_with(&tier, |_| ()).unwrap();
+    assert_eq!(status(&shell).serving(), 2, "the roll has shrunk the tier");
+}
+
 #[test]
 fn a_roll_stops_once_a_new_process_has_crashed_although_the_tier_has_recovered() {
     let (_turn, shell) = (take_turn(), Shell::new());
@@ -218,6 +245,17 @@ fn a_resumed_roll_names_an_instance_that_was_out_of_the_tier() {
     tier.thaw(instance(2)).unwrap();
     tier.wait_until_joined(TIMEOUT).unwrap();
     assert!(shell.ok("roll --resume --dry-run").ends_with(" 2\n"));
+}
+
+#[test]
+fn a_roll_names_an_instance_that_failed_before_it_began() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 3, 0);
+    tier.freeze(instance(2)).unwrap();
+    let has_failed = |it: &ferry_wire::api::BackOff| it.instance.0 == 2 && it.failed_s_ago > 0;
+    eventually("it has been out for a second", || status(&shell).size.back_off.iter().any(has_failed));
+    let client = tier.client().unwrap();
+    assert!(Roll::begin(&client).unwrap().finish().unwrap().contains(&InstanceId(2)));
 }
 
 /// A stand-in answers for a tier of another format, with what a real one said. `act` gets the flags that reach it.

@@ -242,3 +242,25 @@ fn a_hold_deadline_that_only_format_1_allowed_is_raised_to_the_least_of_today() 
     let cluster = Backup::decode(&body).unwrap().cluster().unwrap().unwrap();
     assert_eq!(cluster.config().timing.hold_deadline, ferry_wire::config::MIN_HOLD_DEADLINE);
 }
+
+#[tokio::test]
+async fn a_refusal_that_has_changed_nothing_exits_with_2() {
+    let members = Members::start();
+    members.read_from(0).await;
+    let code = |verb: &str, file: &Path| {
+        let (mut command, log) = (Command::new(FERRY), format!("--log={}", members.tier.layout().log(0)));
+        command
+            .args([verb, &log, "--keys"])
+            .arg(members.keys())
+            .arg(file)
+            .output()
+            .unwrap()
+            .status
+            .code()
+            .unwrap()
+    };
+    let [new, other] = ["backup", "ca.pem"].map(|name| members.keys().join(name));
+    let good = golden(RELEASED, "busy.backup");
+    assert_eq!([code("backup", &new), code("restore", &new), code("restore", &other)], [2; 3]);
+    assert_eq!([code("restore", &good), code("restore", &good), code("backup", &other)], [0, 2, 2]);
+}

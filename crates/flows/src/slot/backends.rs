@@ -19,7 +19,7 @@ use crate::hash::scale;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::service_ports::is_always_a_service;
 use crate::table::Place;
-use crate::tcp::Segment;
+use crate::tcp::{Segment, Tracker};
 use crate::{Cause, Context, Discard, Lookup, balance};
 
 /// How long a draining backend may leave a client's retransmissions unanswered. Linux sends three more in that time.
@@ -44,9 +44,13 @@ impl Slot {
     /// it nor we could tell the two flows apart, so the next best backend is taken. So it is if the backend still sends UDP to
     /// them for a flow that was lost, or for another VIP's that has ended. If no backend is left, a closed flow gives way, or
     /// else the best backend is shown another port. With affinity there is no next best.
+    ///
+    /// A client that came through the NAT has few other ports. So its query keeps its own, if its identifier tells its answer
+    /// from the other VIP's.
     pub(super) fn choose_backend(
         &mut self,
         key: &Key,
+        opening: &mut Tracker,
         replaced: Option<Place>,
         may_be_orphan: bool,
         now_ns: u64,
@@ -66,13 +70,21 @@ impl Slot {
             Affinity::None => best_of(usable),
             Affinity::ClientIp => best_of(&|_| true).filter(|&backend| usable(backend)),
         };
-        let is_free = |backend, gives_way: fn(&Record) -> bool| {
+        let is_free = |backend, query_id, gives_way: fn(&Record) -> bool| {
             let flow = to(self.aliases().of(backend, &hasher));
             self.rival(&flow, replaced, now_ns, cx).is_none_or(gives_way)
-                && !self.meets_stream(&flow, backend, may_be_orphan, now_ns, cx)
+                && !(may_be_orphan && self.has_orphan(&flow, backend, now_ns, cx))
+                && !self.meets_other_vips_stream(&flow, backend, query_id, now_ns, cx)
         };
-        let unchanged =
-            best(&|it| is_free(it, |_| false)).or_else(|| best(&|it| is_free(it, Record::is_closed)));
+        let unchanged = best(&|it| is_free(it, None, |_| false))
+            .or_else(|| best(&|it| is_free(it, None, Record::is_closed)));
+        let unchanged = unchanged.or_else(|| {
+            let may_share = key.kind == Kind::BalancedUdp && cx.policy.is_in_pool(connection.source.ip());
+            let queries = may_share.then(|| opening.queries())?;
+            let id = *queries.ids().first()?;
+            best(&|it| is_free(it, Some(id), |_| false))
+                .inspect(|_| opening.set_queries(queries.on_reused_port()))
+        });
         let backend = unchanged.or_else(|| best(&|_| true)).ok_or(Discard::NoBackend)?;
         let mut flow = to(self.ports.aliases.pin(backend, &hasher));
         if unchanged.is_none() {
@@ -113,18 +125,6 @@ impl Slot {
         Some(self.table.get(found)).filter(|record| !record.is_due(cx.due(now_ns)))
     }
 
-    fn meets_stream(
-        &self,
-        flow: &Flow,
-        backend: SocketAddr,
-        may_be_orphan: bool,
-        now_ns: u64,
-        cx: &Context,
-    ) -> bool {
-        may_be_orphan && self.has_orphan(flow, backend, now_ns, cx)
-            || self.meets_other_vips_stream(flow, backend, now_ns, cx)
-    }
-
     fn has_orphan(&self, flow: &Flow, backend: SocketAddr, now_ns: u64, cx: &Context) -> bool {
         let settled_ns = self.settled_ns(flow.client_key().class(), now_ns, cx);
         self.ports.has_stream(self.aliases().real(flow.client_at_backend()), backend, settled_ns, &cx.policy)
@@ -160,7 +160,7 @@ impl Slot {
                     self.settled_ns(seen.class(), now_ns, cx),
                     &cx.policy,
                 )
-                && !self.meets_other_vips_stream(&flow, backend, now_ns, cx)
+                && !self.meets_other_vips_stream(&flow, backend, None, now_ns, cx)
             {
                 return Some(flow);
             }

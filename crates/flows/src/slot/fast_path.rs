@@ -221,9 +221,7 @@ impl Slot {
     ) -> Option<Network> {
         let to = self.follow_plain(guess, protocol, || port_tuple(ip, payload).ok(), payload, cx)?;
         rewrite::packet(ip, payload, protocol, to).ok()?;
-        if protocol == Protocol::Udp {
-            cx.policy.protect_if_hairpinned(ip, payload);
-        }
+        cx.policy.protect_if_hairpinned(ip, payload);
         Some(self.table.get(guess.place).flow.exit(guess.way))
     }
 

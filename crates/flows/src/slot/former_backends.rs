@@ -3,7 +3,7 @@
 //! Switches [still steer them like answers](ferry_wire::config::FormerPort), so they come to the slot that has, or had, any
 //! flow between that backend and their destination. If they are for no such flow, their host is calling out.
 
-use ferry_wire::config::PortRole;
+use ferry_wire::config::{FormerPort, PortRole};
 use ferry_wire::packet::{Protocol, ip};
 
 use super::Slot;
@@ -15,10 +15,11 @@ use crate::tcp::Segment;
 use crate::timeouts::Class;
 use crate::{Context, Lookup, Policy};
 
-/// However short `timeouts.udp` is, a backend may take a client to be reachable for two minutes (RFC 4787 REQ-5).
-const CLIENT_IS_KEPT_NS: u64 = 120_000_000_000;
-/// The purpose of the digests that say so. They lie among the streams.
+const CLIENT_IS_KEPT_NS: u64 = FormerPort::CLIENT_IS_KEPT.as_nanos() as u64;
+/// The purpose of the digests that note a client for so long. They lie among the streams.
 const FORMER_CLIENT: u8 = 13;
+/// So many chunks of 32 records are read in a step. The fullest slot takes 64 steps.
+const SEARCH_CHUNKS: u32 = 16;
 
 /// For a balanced flow that has ended. As a rule the note of its stream lasts long enough.
 pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
@@ -34,11 +35,28 @@ pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
     }
 }
 
+/// For a flow, or a refused packet. The leader must hear of those, or it would log that their port is quiet.
+pub(super) fn report(answer: &Key, cx: &mut Context) {
+    let role = || cx.policy.service_ports.role(answer.network, Protocol::Udp, answer.tuple.source);
+    if answer.kind == Kind::BalancedUdp && matches!(role(), PortRole::Gone | PortRole::LeftOut) {
+        cx.streaming_ports.insert(answer.tuple.source);
+    }
+}
+
 fn of_client(answer: Tuple, policy: &Policy) -> u64 {
     policy.hasher.digest(FORMER_CLIENT, answer.source, answer.destination)
 }
 
 impl Slot {
+    /// Takes one step of an endless search for the UDP flows of backends that were left out.
+    pub(super) fn report_draining_ports(&mut self, cx: &mut Context) {
+        if cx.policy.service_ports.may_drain_udp {
+            let (places, next) = self.table.places(self.searches_drains_from, SEARCH_CHUNKS);
+            places.for_each(|place| report(&self.table.get(place).flow.server_key(), cx));
+            self.searches_drains_from = next.unwrap_or(0);
+        }
+    }
+
     /// The packet's lookup as a translated one, if it seems to be a backend's answer and is not.
     #[inline]
     pub(super) fn calling_out(&self, lookup: &Lookup, packet: &[u8], cx: &Context) -> Option<Lookup> {
@@ -66,7 +84,8 @@ impl Slot {
         has_flow
             || self.has_backends_stream(key, now_ns, cx)
             || self.ports.streams.contains(of_client(key.tuple, &cx.policy), earliest_ns)
-            || self.deaths > 0 && earliest_ns < CLIENT_IS_KEPT_NS
-            || role == PortRole::LeftOut && self.may_be_orphan(key, Class::Udp, earliest_ns, &cx.policy)
+            || role != PortRole::Quiet
+                && (self.deaths > 0 && earliest_ns < CLIENT_IS_KEPT_NS
+                    || self.may_be_backends_orphan(key, earliest_ns, &cx.policy))
     }
 }

@@ -18,7 +18,7 @@ use crate::clock::Deadline;
 use crate::context::{Stage, before};
 use crate::record::Record;
 use crate::table::Place;
-use crate::timeouts::Class;
+use crate::timeouts::{Class, Waits};
 use crate::{Context, Discard};
 
 /// A search for idle flows may read the whole table, so a run of refusals starts no more than one in this time.
@@ -79,6 +79,20 @@ impl Slot {
             && !(has_searched && cx.silent_switches.is_some_and(|it| it.have_outlasted(timeout_ns)))
     }
 
+    /// [`Self::flows`], without the timed-out ones that the slot would give up if room ran short. The others move with
+    /// the slot, so a plan must find room for them.
+    pub fn flows_needing_room(&self, cx: &Context) -> u32 {
+        let Some(silent) = cx.silent_switches.filter(|_| self.live_flows() < self.flows()) else {
+            return self.flows();
+        };
+        let by_ns = self.table.lapsed_by_ns();
+        let gives_way = |record: &Record| {
+            record.has_lapsed(by_ns) && silent.have_outlasted(awaited_ns(record, &cx.policy.waits))
+        };
+        let count = |stage| self.table.due_by(stage, by_ns, gives_way).len() as u32;
+        self.flows() - count(Stage::Handshake) - count(Stage::Open)
+    }
+
     /// Whether the packet in hand may be one that the slot has given up on.
     #[inline]
     pub(super) fn is_late(&self, now_ns: u64, cx: &Context) -> bool {
@@ -110,10 +124,7 @@ impl Slot {
         if searches {
             self.given_up.searched_ns = now_ns;
             let (waits, ending) = (cx.policy.waits, self.ending());
-            let lifetime_ns = |record: &Record| match record.stage() {
-                Stage::Handshake => hurried_handshake_ns(&waits),
-                Stage::Open | Stage::Closed => record.lifetime_ns(record.flow.kind.protocol(), &waits),
-            };
+            let lifetime_ns = |record: &Record| awaited_ns(record, &waits);
             let is_idle = |record: &Record| silent.have_outlasted(lifetime_ns(record));
             self.table.expire_those(moment_ns, is_idle, |mut record| {
                 // Its port is held down as if the last packet that a silent switch can have had been this flow's.
@@ -127,5 +138,13 @@ impl Slot {
             self.given_up.at_ns = self.given_up.at_ns.max(moment_ns);
         }
         has_ended_some || searches
+    }
+}
+
+/// For how long a silent switch's packet could keep this flow alive.
+fn awaited_ns(record: &Record, waits: &Waits) -> u64 {
+    match record.stage() {
+        Stage::Handshake => hurried_handshake_ns(waits),
+        Stage::Open | Stage::Closed => record.lifetime_ns(record.flow.kind.protocol(), waits),
     }
 }

@@ -7,11 +7,11 @@ use std::time::Duration;
 
 use super::Slot;
 use super::shares::hurried_handshake_ns;
-use crate::Context;
 use crate::clock::Deadline;
 use crate::context::{Stage, before};
 use crate::record::{Key, Kind, Record, Way};
-use crate::table::Party;
+use crate::table::Place;
+use crate::{Context, Discard};
 
 /// A packet that waits for no longer than this finds its flow still counted. With no silent switch, nothing has to lapse.
 const LAPSES_AFTER: Duration = Duration::from_secs(1);
@@ -33,6 +33,26 @@ impl Slot {
 
     fn lapse_by(&mut self, by_ns: u64, cx: &mut Context) {
         self.table.lapse(by_ns, |record| cx.quotas.note_port(self.id, &record.flow, -1));
+    }
+
+    #[inline]
+    pub(super) fn has_lapsed(&self, place: Place) -> bool {
+        self.table.get(place).has_lapsed(self.table.lapsed_by_ns())
+    }
+
+    /// A packet that came in time makes a lapsed flow count again, whatever the limit. A later one does so only as a new flow would.
+    #[cold]
+    pub(super) fn check_revival(&mut self, place: Place, now_ns: u64, cx: &Context) -> Result<(), Discard> {
+        let record = self.table.get(place);
+        if record.is_closed() || !record.has_lapsed(cx.earliest_ns(now_ns)) {
+            return Ok(());
+        }
+        let key = record.flow.client_key();
+        match cx.policy.routes.tenant(key.network) {
+            Some(named) if cx.quotas.has_all_its_ports(named) => Err(Discard::PortQuota),
+            _ if key.way == Way::ToVip && self.is_at_limit(&key, cx) => Err(Discard::VipFull),
+            _ => Ok(()),
+        }
     }
 
     /// Adds this slot to the count of each named tenant's ports.
@@ -57,10 +77,7 @@ impl Slot {
             return false;
         };
         service.max_flows_in(self.id, cx.policy.slots()).is_some_and(|most| {
-            self.table.count_on(&cx.policy.tenants, most);
-            let held = |&protocol| {
-                self.table.held_by(Party::LiveAtVip(key.tuple.destination, Kind::new(protocol, Way::ToVip)))
-            };
+            let held = |&protocol| self.table.live_at(key.tuple.destination, Kind::new(protocol, Way::ToVip));
             u64::from(service.id.protocol.each().iter().map(held).sum::<u32>()) >= most
         })
     }

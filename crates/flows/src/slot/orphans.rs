@@ -60,6 +60,15 @@ impl Slot {
         self.quarantine.is_in_force(class, at_ns) || self.has_noted_orphan(key, class, at_ns, policy)
     }
 
+    /// The same for a backend's UDP, unless the slot knows that only other backends have orphans with this client.
+    pub(super) fn may_be_backends_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
+        let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
+        let knows_all = !self.quarantine.is_in_force(Class::Udp, at_ns)
+            && self.quarantine.notes.is_none_or(|it| it[Class::Udp as usize].unknown_ports.has_passed(at_ns));
+        self.may_be_orphan(key, Class::Udp, at_ns, policy)
+            && (!knows_all || self.ports.has_stream(client, backend, at_ns, policy))
+    }
+
     fn has_noted_orphan(&self, key: &Key, class: Class, at_ns: u64, policy: &Policy) -> bool {
         let is_noted = |digest| self.ports.streams.contains(digest, at_ns);
         class != Class::Tcp

@@ -4,6 +4,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use ferry_wire::SlotId;
+use ferry_wire::config::TakenPorts;
 use ferry_wire::packet::Protocol;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Cause, Conflict, Ends, FlowState, Purpose, Step, Wanted};
@@ -27,6 +28,17 @@ impl Slot {
     /// Takes one step of a walk that began `from` 0. A record never changes its place, so a walk sees
     /// every flow that lasts as long as it does.
     pub fn walk(&mut self, from: u32, purpose: Purpose, cx: &mut Context) -> Step {
+        self.walk_among(from, purpose, None, cx)
+    }
+
+    /// The same, where a selector takes `only` the flows that have one of these ports.
+    pub fn walk_among(
+        &mut self,
+        from: u32,
+        purpose: Purpose,
+        only: Option<&TakenPorts>,
+        cx: &mut Context,
+    ) -> Step {
         let chunks = if purpose == Purpose::CheckPorts { CHECK_CHUNKS } else { SEARCH_CHUNKS };
         let (places, next) = self.table.places(from, chunks);
         let (mut step, now_ns) = (Step { next, ..Step::default() }, self.clock.read_ns(cx.now));
@@ -43,6 +55,7 @@ impl Slot {
             let is_selected = |selector: Selector| {
                 let ends = cx.policy.ends(&record.flow, self.aliases());
                 selector.selects(&ends, !record.flow.kind.is_nat(), record.flow.inside())
+                    && only.is_none_or(|ports| ports.used_by(&ends, !record.flow.kind.is_nat()).is_some())
                     && self.is_open(place, cx.due(now_ns))
             };
             match purpose {

@@ -26,9 +26,7 @@ impl FlowTable {
         match (is_closed, has_lapsed) {
             (true, _) => {}
             (false, true) => self.counts.lapsed = self.counts.lapsed.saturating_add_signed(change),
-            (false, false) => {
-                self.holdings.count_live(place, &self.records[place.index()].record.flow, change)
-            }
+            (false, false) => self.holdings.count_live(&self.records[place.index()].record.flow, change),
         }
     }
 

@@ -296,6 +296,15 @@ fn a_removed_tenant_opens_no_flow_for_the_next_holder_to_find() {
 }
 
 #[test]
+fn a_removed_tenant_opens_no_flow_under_a_restored_table_which_lists_no_removal() {
+    let (mut tier, mut table) =
+        (Tier::new(&before()), table_after(ferry_wire::VERSION, &[&before(), &with_routes(&[])]));
+    table.removals.clear();
+    tier.cx.policy = Policy::of(&table);
+    tier.discards(Tenants, &udp(TENANT, SERVER), Discard::RouteRemoved);
+}
+
+#[test]
 fn a_tenant_keeps_its_flows_for_as_long_as_its_route_keeps_a_next_hop() {
     let other = end([10, 0, 200, 1], 40_000);
     for (routes, kept) in [

@@ -3,9 +3,9 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::{Discard, Policy};
+use ferry_flows::{Discard, Policy, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::config::{Backend, Vip, VipProtocol};
+use ferry_wire::config::{Backend, FormerPort, Vip, VipProtocol};
 use ferry_wire::removal::Removal;
 use ferry_wire::table::{Change, RoutingTable};
 use ferry_wire::{Config, VERSION};
@@ -173,4 +173,96 @@ fn nor_does_it_at_a_successor_if_the_backend_is_gone() {
     tier.follow(&history.each_ref());
     tier.wait(Duration::from_secs(100));
     tier.answers(Tenants, &udp(HOST, CLIENT), Discard::NoFlow);
+}
+
+fn is_reported(tier: &mut Tier) -> bool {
+    tier.expire();
+    std::mem::take(&mut tier.cx.streaming_ports).contains(&HOST)
+}
+
+#[test]
+fn a_former_port_is_reported_while_it_has_a_flow_or_a_stream_and_not_for_its_calls() {
+    let mut tier = with_a_client(&both(&[VIP]));
+    assert!(!is_reported(&mut tier));
+    tier.follow(&[&both(&[VIP]), &both(&[])]);
+    assert!(is_reported(&mut tier));
+    tier.wait(Duration::from_secs(130));
+    is_reported(&mut tier);
+    tier.maps(&udp(HOST, SERVER));
+    assert!(!is_reported(&mut tier));
+    tier.answers(Tenants, &udp(HOST, CLIENT), Discard::NoFlow);
+    assert!(is_reported(&mut tier));
+}
+
+/// After how many seconds a successor passes a call that is tried once a second.
+fn call_passes_after(history: &[&Config], is_quiet: bool) -> Option<u32> {
+    let (mut tier, mut table) = (Tier::successor(history[0]), table_after(VERSION, history));
+    let ports = table.former_ports.iter().map(|it| FormerPort(it.0, it.1, it.2, is_quiet)).collect();
+    table.apply(&Change::FormerPorts(ports));
+    tier.cx.policy = Policy::of(&table);
+    (1..1000).find(|_| {
+        tier.wait(Duration::from_secs(1));
+        tier.send(Tenants, &udp(HOST, SERVER)).0 == Verdict::Forward(Outside)
+    })
+}
+
+#[test]
+fn a_successor_refuses_a_quiet_ports_calls_for_no_longer_than_any_others() {
+    let mut configs = [both(&[VIP]), gone(VIP), both(&[])];
+    configs.iter_mut().for_each(|config| config.timeouts.udp = Duration::from_secs(10));
+    let [listed, gone, without] = &configs;
+    assert_eq!(call_passes_after(&[listed, without], true), Some(10));
+    assert_eq!(call_passes_after(&[listed, gone, without], true), Some(10));
+}
+
+#[test]
+fn one_former_backends_lost_stream_does_not_keep_another_from_calling_its_client() {
+    let (mut before, other) = (both(&[VIP]), end([10, 0, 0, 3], 5060));
+    before.vips[0].backends.push(Backend::new(other.into(), 1));
+    let mut tier = Tier::successor(&before);
+    tier.follow(&[&before, &both(&[])]);
+    for _ in 0..300 {
+        tier.wait(Duration::from_secs(1));
+        assert_ne!(tier.send(Tenants, &udp(HOST, CLIENT)).0, Verdict::Forward(Outside));
+    }
+    tier.answers(Tenants, &udp(other, CLIENT), Discard::Quarantine);
+    tier.wait(Duration::from_secs(2));
+    tier.maps(&udp(other, CLIENT));
+}
+
+// Known issue: journal/bugs/left-out-port-barred.md
+#[test]
+#[should_panic(expected = "the call never passed")]
+fn a_call_from_a_port_that_has_only_just_left_its_vip_passes_some_time_after_a_failover() {
+    assert!(call_passes_after(&[&both(&[VIP]), &both(&[])], false).is_some(), "the call never passed");
+}
+
+#[test]
+fn a_draining_backends_port_is_forgotten_only_for_its_own_networks_churn_and_its_flows_end_with_it() {
+    for is_own in [false, true] {
+        let (mut tier, mut many) = (with_a_client(&both(&[VIP])), both(&[OTHER_VIP]));
+        many.vips[0].tenant.take_if(|_| !is_own);
+        let backend = |n: u16| Backend::new(end([172, 16, 9, 9], 40_000 + n).into(), 1);
+        many.vips[0].backends = (0..8192).map(backend).collect();
+        tier.follow(&[&both(&[VIP]), &both(&[]), &many, &both(&[])]);
+        sweep(&mut tier);
+        if is_own {
+            assert_eq!((tier.counts().0, tier.notices().len()), (0, 2));
+        } else {
+            assert_eq!(tier.maps(&udp(HOST, CLIENT)), VIP);
+        }
+    }
+}
+
+// Known issue: journal/bugs/churn-ends-drain.md
+#[test]
+#[should_panic(expected = "the draining flow was ended")]
+fn a_draining_backend_keeps_its_flows_through_its_own_networks_churn() {
+    let (mut tier, mut many) = (with_a_client(&both(&[VIP])), both(&[OTHER_VIP]));
+    let backend = |n: u16| Backend::new(end([172, 16, 9, 9], 40_000 + n).into(), 1);
+    many.vips[0].backends = (0..8192).map(backend).collect();
+    tier.follow(&[&both(&[VIP]), &both(&[]), &many, &both(&[])]);
+    sweep(&mut tier);
+    assert!(tier.counts().0 > 0, "the draining flow was ended");
+    assert_eq!(tier.maps(&udp(HOST, CLIENT)), VIP);
 }

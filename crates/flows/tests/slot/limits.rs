@@ -54,12 +54,29 @@ fn flows_that_are_kept_for_a_dead_switch_count_against_no_quota_limit_or_plan() 
         }
     }
     // The switch wakes with a packet for one. The rest then end, and are not counted out a second time.
+    tier.cx.age = tier.cx.lag - SECOND * 30;
     tier.balances(&udp(nth(CLIENT, 0), VIP));
+    tier.cx.age = Duration::ZERO;
     (tier.cx.lag, tier.cx.silent_switches) = (Duration::ZERO, None);
     tier.expire();
     assert_eq!([tier.slots[0].live_flows(), tier.slots[0].flows()], [201; 2]);
     assert_eq!(open(&mut tier, NOISY, udp(TENANT, SERVER)), Err(Discard::PortQuota));
     tier.answers(Outside, &udp(CLIENT, VIP), Discard::VipFull);
+}
+
+#[test]
+fn a_packet_that_comes_after_such_a_flows_timeout_revives_it_only_within_the_limit() {
+    let mut tier =
+        Tier::new(&with_tenants(limited(1, 100), Tenant { max_ports: Some(100), ..Tenant::default() }));
+    let passing = |tier: &mut Tier, numbers: std::ops::Range<u32>| {
+        let translated = opened(tier, NOISY, numbers.clone().map(|n| udp(nth(TENANT, n), SERVER)));
+        [translated, balanced(tier, numbers.map(|n| udp(nth(CLIENT, n), VIP)))]
+    };
+    assert_eq!(passing(&mut tier, 0..100), [100; 2]);
+    wait_beside_a_dead_switch(&mut tier, SECOND * 122);
+    assert_eq!(passing(&mut tier, 100..170), [70; 2]);
+    assert_eq!(passing(&mut tier, 0..100), [30; 2]);
+    assert_eq!([tier.slots[0].live_flows(), tier.slots[0].flows()], [200, 340]);
 }
 
 #[test]
@@ -129,6 +146,15 @@ fn the_slots_parts_of_a_vips_limit_add_up_to_it() {
     assert_eq!(balanced(&mut tier, (0..3000).map(|n| udp(nth(CLIENT, n), VIP))), 100);
 }
 
+#[test]
+fn a_full_vip_takes_no_more_flows_after_a_move() {
+    let (config, packets) =
+        (limited(1, 1000), |first| (first..first + 1100).map(|n| udp(nth(CLIENT, n), VIP)));
+    let mut tier = Tier::new(&config);
+    assert_eq!(balanced(&mut tier, packets(0)), 1000);
+    assert_eq!(balanced(&mut moved(tier, &config, Duration::ZERO), packets(2000)), 0);
+}
+
 fn with_rate(per_s: u32) -> Config {
     with_tenants(config(1), Tenant { max_new_flows_per_s: Some(per_s), ..Tenant::default() })
 }
@@ -145,6 +171,17 @@ fn a_backlog_is_held_to_the_rate_quota_by_when_it_arrived() {
         }
         assert_eq!(count, admitted);
     }
+}
+
+#[test]
+fn the_ticks_of_a_stamp_make_no_fresh_attempt_pass_for_a_backlog() {
+    let (mut tier, mut count) = (Tier::new(&with_rate(200)), 0);
+    for n in 0..20_000 {
+        tier.wait(MILLISECOND);
+        [tier.cx.age, tier.cx.age_excess] = [MILLISECOND * (n % 134); 2];
+        count += u32::from(open(&mut tier, NOISY, syn(nth(TENANT, n), SERVER)).is_ok());
+    }
+    assert!((4190..=4200).contains(&count), "{count}");
 }
 
 #[test]

@@ -61,9 +61,7 @@ fn after_a_death_the_client_of_such_a_flow_is_refused_until_its_server_has_been_
 }
 
 /// The server's last packet came in the quarantine, and waited in a switch that was cut off.
-// Known issue: journal/bugs/late-orphan.md
 #[test]
-#[should_panic(expected = "it is still barred")]
 fn a_server_that_has_been_silent_for_a_timeout_is_not_barred_though_its_last_packet_has_waited() {
     let config = config(1);
     let port = Tier::new(&config).maps(&udp(TENANT, SERVER));
@@ -341,4 +339,15 @@ fn and_beside_forged_ones_too_while_all_have_room() {
 #[test]
 fn clients_are_let_in_beside_more_orphans_than_the_slot_has_ports() {
     assert!(clients_let_in_beside_forged(70_000, 1, 300) > 0, "nobody was let in");
+}
+
+#[test]
+fn a_stray_is_no_orphan_once_the_quarantine_is_over_though_the_next_owner_has_yet_to_hear_a_switch() {
+    let (config, mut successor) = (config(1), Tier::successor(&config(1)));
+    successor.wait(config.timeouts.udp * 2);
+    successor.expire();
+    let mut next = moved(successor, &config, Duration::ZERO);
+    next.cx.lag = Duration::MAX;
+    next.send(Outside, &udp(SERVER, end([203, 0, 113, 1], 1536)));
+    next.maps(&udp(TENANT, SERVER));
 }

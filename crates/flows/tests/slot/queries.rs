@@ -1,6 +1,6 @@
 //! DNS and NTP flows, which last by what they do, and the early reuse of their ports.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
@@ -385,9 +385,7 @@ fn passes_the_old_answer(mut tier: Tier) -> bool {
     verdict == Verdict::Forward(Outside) && Seen::read(&out).source == OTHER_DNS
 }
 
-// Known issue: journal/bugs/two-dns-vips.md
 #[test]
-#[should_panic(expected = "hairpinned lookups were refused")]
 fn two_dns_vips_that_share_a_backend_take_every_hairpinned_lookup() {
     let refused = |config: &Config| {
         let (mut tier, mut refused) = (Tier::new(config), 0);
@@ -419,9 +417,7 @@ fn two_dns_vips_that_share_a_backend_take_every_hairpinned_lookup() {
     assert_eq!(refused(&two_dns_vips(512)), 0, "hairpinned lookups were refused");
 }
 
-// Known issue: journal/bugs/real-dns-after-failover.md
 #[test]
-#[should_panic(expected = "real DNS was refused")]
 fn a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries() {
     let changed = |at: usize, byte| {
         let mut message = dns(1, false);
@@ -440,9 +436,24 @@ fn a_successor_takes_notify_update_and_chaos_as_soon_as_plain_queries() {
     assert_eq!(passing(Tier::successor(&with_defaults(1))), 3, "real DNS was refused");
 }
 
-// Known issue: journal/bugs/late-answer-failover.md
 #[test]
-#[should_panic(expected = "an old answer passed in another VIP's flow")]
+fn so_it_does_the_other_exchanges_of_dns_and_they_end_as_soon() {
+    let header = |flags, additional| vec![0, 1, flags, 0, 0, 0, 0, 0, 0, 0, 0, additional];
+    let cookie =
+        |flags| [&header(flags, 1)[..], &[0, 0, 41, 4, 0, 0, 0, 0, 0, 0, 12, 0, 10, 0, 8], &[7; 8]].concat();
+    let update = [&[0, 1, 5 << 3], &dns(1, false)[3..]].concat();
+    for (query, answer) in [(update, header(0x80 | 5 << 3, 0)), (cookie(0), cookie(0x80))] {
+        let (mut tier, server) = (Tier::successor(&with_defaults(1)), RESOLVER);
+        tier.wait(SECOND * 15);
+        let port = tier.maps(&datagram(TENANT, server, &query));
+        tier.forwards(Outside, &datagram(server, port, &answer), Tenants);
+        tier.wait(SECOND * 6);
+        tier.expire();
+        assert_eq!(tier.counts().0, 0);
+    }
+}
+
+#[test]
 fn a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover() {
     assert!(!passes_the_old_answer(after_a_lookup(&two_dns_vips(16))));
     let mut successor = Tier::successor(&two_dns_vips(16));
@@ -450,13 +461,126 @@ fn a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover() {
     assert!(!passes_the_old_answer(successor), "an old answer passed in another VIP's flow");
 }
 
-// Known issue: journal/bugs/late-answer-new-vip.md
 #[test]
-#[should_panic(expected = "an old answer passed in the new VIP's flow")]
 fn a_late_answer_does_not_pass_in_the_flow_of_a_vip_that_was_added_since() {
     let mut before = two_dns_vips(16);
     before.vips.truncate(1);
     let mut tier = after_a_lookup(&before);
     tier.follow(&[&before, &two_dns_vips(16)]);
     assert!(!passes_the_old_answer(tier), "an old answer passed in the new VIP's flow");
+}
+
+/// A tenant, as a VIP sees it.
+const HAIRPINNED: SocketAddrV4 = end([203, 0, 113, 1], 40_000);
+
+/// Gives the client that the backend sees, unless the lookup is refused.
+fn ask(tier: &mut Tier, vip: SocketAddrV4, id: u16) -> Option<SocketAddrV4> {
+    let (verdict, out) = tier.send(Outside, &datagram(HAIRPINNED, vip, &dns(id, false)));
+    (verdict == Verdict::Forward(Backends)).then(|| Seen::read(&out).source)
+}
+
+fn backend_passes(tier: &mut Tier, data: &[u8]) -> bool {
+    tier.send(Backends, &datagram(BACKEND, HAIRPINNED, data)).0 == Verdict::Forward(Outside)
+}
+
+#[test]
+fn a_public_port_that_asks_two_vips_in_turn_gets_nothing_of_the_other_ones() {
+    for is_swept in [false, true] {
+        let (mut alone, both) = (two_dns_vips(1), two_dns_vips(1));
+        alone.vips.truncate(1);
+        let mut tier = Tier::new(&alone);
+        for (id, vip) in (1..).zip([DNS, OTHER_DNS, DNS]) {
+            assert_eq!(ask(&mut tier, vip, id), Some(HAIRPINNED));
+            assert!(!backend_passes(&mut tier, &dns(id - 1, true)));
+            assert!(backend_passes(&mut tier, &dns(id, true)));
+            tier.wait(SECOND * 9);
+            if is_swept {
+                tier.expire();
+            }
+            tier = moved(tier, &both, Duration::ZERO);
+        }
+        // A flow that has more queries than a record can hold still gets neither an earlier answer, nor a stream.
+        (10..20).for_each(|id| assert_eq!(ask(&mut tier, DNS, id), Some(HAIRPINNED)));
+        assert!((10..20).all(|id| backend_passes(&mut tier, &dns(id, true))));
+        assert!(!backend_passes(&mut tier, &dns(2, true)) && !backend_passes(&mut tier, b"odd"));
+    }
+}
+
+#[test]
+fn nor_does_it_with_the_same_identifier_after_the_backend_has_changed_its_vip() {
+    let [mut before, mut after] = [two_dns_vips(1), two_dns_vips(1)];
+    before.vips.remove(1);
+    after.vips.remove(0);
+    let mut tier = Tier::new(&before);
+    ask(&mut tier, DNS, 1);
+    tier.wait(SECOND * 40);
+    tier.expire();
+    tier.follow(&[&before, &after]);
+    assert!(ask(&mut tier, OTHER_DNS, 1).is_some());
+    assert!(!backend_passes(&mut tier, &dns(1, true)));
+}
+
+/// The balancer's slot may have lost its notes, and then only the port keeps lookups with one identifier apart.
+#[test]
+fn a_port_that_has_asked_one_vip_does_not_ask_another_while_there_are_others_though_its_owner_has_died() {
+    let config = two_dns_vips(16);
+    let ports = |tier: &mut Tier, vip| {
+        tier.wait(SECOND * 40);
+        tier.expire();
+        BTreeSet::from_iter((0..2000).map(|n| tier.maps(&udp(nth_of_many(TENANT, n), vip))))
+    };
+    let mut owner = Tier::new(&config);
+    let old = ports(&mut owner, DNS);
+    for mut tier in [owner, Tier::nth_successor(1, &config)] {
+        assert_eq!(ports(&mut tier, OTHER_DNS).intersection(&old).count(), 0);
+    }
+}
+
+#[test]
+fn backends_that_have_one_address_in_two_networks_share_no_note_of_a_lookup() {
+    let mut config = two_dns_vips(1);
+    config.vips[1].tenant = Some("default".into());
+    let mut tier = Tier::new(&config);
+    ask(&mut tier, DNS, 1);
+    tier.wait(SECOND * 40);
+    tier.expire();
+    assert_eq!(tier.forwards(Outside, &udp(HAIRPINNED, OTHER_DNS), Tenants).source, HAIRPINNED);
+}
+
+// Known issue: journal/bugs/late-answer-same-id.md
+#[test]
+#[should_panic(expected = "the dead owner's answer passed")]
+fn nor_does_a_successor_pass_one_that_has_the_new_lookups_identifier() {
+    assert_eq!(ask(&mut Tier::new(&two_dns_vips(1)), DNS, 1), Some(HAIRPINNED));
+    let mut successor = Tier::successor(&two_dns_vips(1));
+    successor.wait(SECOND * 9);
+    ask(&mut successor, OTHER_DNS, 1);
+    assert!(!backend_passes(&mut successor, &dns(1, true)), "the dead owner's answer passed");
+}
+
+#[test]
+fn an_association_of_ntp_peers_lasts_as_long_as_other_udp_and_is_not_remapped_by_a_failover() {
+    let in_mode = |mode: u8| [&[0x20 | mode], &ntp(1, mode == 2)[1..]].concat();
+    let (mut tier, peer) = (Tier::new(&with_defaults(1)), end([198, 51, 100, 1], 123));
+    let port = tier.maps(&datagram(TENANT, peer, &in_mode(1)));
+    for _ in 0..2 {
+        tier.forwards(Outside, &datagram(peer, port, &in_mode(2)), Tenants);
+        tier.wait(SECOND * 64);
+    }
+    let mut successor = Tier::successor(&with_defaults(1));
+    successor.wait(SECOND * 64);
+    successor.answers(Tenants, &datagram(TENANT, peer, &in_mode(1)), Discard::Quarantine);
+}
+
+#[test]
+fn an_ntp_vip_passes_an_answer_that_repeats_either_timestamp_of_its_query() {
+    let (mut config, vip) = (with_defaults(1), end([192, 0, 2, 1], 123));
+    config.vips[0].address = vip.into();
+    let mut query = ntp(1, false);
+    query[39] = 2;
+    for (origin, passes) in [(1, true), (2, true), (3, false)] {
+        let mut tier = Tier::new(&config);
+        tier.balances(&datagram(HAIRPINNED, vip, &query));
+        assert_eq!(backend_passes(&mut tier, &ntp(origin, true)), passes, "{origin}");
+    }
 }

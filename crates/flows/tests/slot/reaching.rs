@@ -7,7 +7,7 @@ use ferry_flows::{Discard, Policy, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::{Backend, Vip, VipProtocol};
-use ferry_wire::removal::{Removal, ended_protocols};
+use ferry_wire::removal::Removal;
 use ferry_wire::table::Change;
 
 use crate::moving::moved;
@@ -78,11 +78,14 @@ fn a_tenants_backend_is_announced_before_it_takes_connections_and_an_ordinary_on
     let (old, mut wanted) = (config(1), forwarding(FORWARDED, 1));
     wanted.vips[0].backends.push(backend(2, 1));
     let mut step = wanted.clone();
-    assert!(step.announce_backends(&old, &wanted) && step.steers_vips_like(&wanted));
+    assert!(step.announce_backends(ferry_wire::VERSION, &old, &wanted) && step.steers_vips_like(&wanted));
     assert_eq!(step.vips[0], wanted.vips[0]);
     Tier::new(&step).answers(Outside, &udp(CLIENT, FORWARDED), Discard::NoBackend);
-    assert!(wanted.clone().announce_backends(&step, &wanted), "a second change must not cut the wait short");
-    assert!(!wanted.clone().announce_backends(&wanted, &wanted));
+    assert!(
+        wanted.clone().announce_backends(ferry_wire::VERSION, &step, &wanted),
+        "a second change must not cut the wait short"
+    );
+    assert!(!wanted.clone().announce_backends(ferry_wire::VERSION, &wanted, &wanted));
 }
 
 // Known issue: journal/bugs/forgotten-backend.md
@@ -196,9 +199,7 @@ fn many_former_backends_can_call_one_server_from_their_old_port() {
     assert_eq!(refused(5060), 0, "former backends found no port");
 }
 
-// Known issue: journal/bugs/readded-keeps-nat.md
 #[test]
-#[should_panic(expected = "the translated flow was not ended")]
 fn a_forward_that_is_added_again_ends_the_translated_flows_from_its_port() {
     let [forward, gone, without] = removal_of_a_forward();
     let history = [&forward, &gone, &without, &forward];
@@ -213,9 +214,7 @@ fn a_forward_that_is_added_again_ends_the_translated_flows_from_its_port() {
     assert_eq!(flows_left(0), 0, "the translated flow was not ended");
 }
 
-// Known issue: journal/bugs/twin-ends-drain.md
 #[test]
-#[should_panic(expected = "the draining flow was ended")]
 fn removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address() {
     let [same, other] = [80, 81].map(|port| end([192, 0, 2, 3], port));
     let flows_left = |address: SocketAddrV4| {
@@ -226,16 +225,16 @@ fn removing_a_tcp_vip_spares_another_owners_draining_udp_at_its_address() {
         draining.vips.push(twin.clone());
         let mut tier = Tier::new(&before);
         tier.forwards(Outside, &udp(CLIENT, same), Tenants);
-        remove(&mut tier, &[&before, &draining, &config(16)], address, ended_protocols(&draining, twin.id()));
+        let ended =
+            table_after(ferry_wire::VERSION, &[&before, &draining]).ended_protocols(&draining, twin.id());
+        remove(&mut tier, &[&before, &draining, &config(16)], address, ended);
         flows_after_removals(tier)
     };
     assert_eq!(flows_left(other), 1);
     assert_eq!(flows_left(same), 1, "the draining flow was ended");
 }
 
-// Known issue: journal/bugs/gone-stream-after-death.md
 #[test]
-#[should_panic(expected = "the stream reached its client from the pool")]
 fn a_removed_backends_stream_stays_refused_after_a_failover() {
     let history = removal_of_a_forward();
     let passes = |mut tier: Tier| {

@@ -554,10 +554,8 @@ fn a_copy_of_a_syn_that_was_refused_may_still_be_accepted() {
     assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 101, NEW + 1)), port);
 }
 
-// Known issue: journal/bugs/repeated-prompt.md
 /// The server still has an earlier connection, and goes on acknowledging.
 #[test]
-#[should_panic(expected = "one SYN drew ACKs numbered [ffffffff, ffffffff, ffffffff]")]
 fn one_syn_draws_one_ack_from_the_tier_however_many_the_server_sends() {
     let mut tier = Tier::new(&config(1));
     let port = tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
@@ -567,4 +565,17 @@ fn one_syn_draws_one_ack_from_the_tier_however_many_the_server_sends() {
         numbers.extend(tier.notices().into_iter().map(|(_, it)| it.transport.tcp().unwrap().sequence_number));
     }
     assert!(numbers.len() == 1, "one SYN drew ACKs numbered {numbers:x?}");
+}
+
+#[test]
+fn each_copy_of_the_syn_draws_one_more_wherever_the_slot_has_moved() {
+    let mut tier = Tier::new(&config(1));
+    for _ in 0..3 {
+        let port = tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
+        for expected in [1, 0] {
+            tier.answers(Outside, &tcp(SERVER, port, ACK, 5002, 1002), Discard::NoFlow).reset();
+            assert_eq!(tier.notices().len(), expected);
+            tier = moved(tier, &config(1), MILLISECOND);
+        }
+    }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
-use ferry_wire::config::{Connectionless, TakenPort};
+use ferry_wire::config::{Connectionless, TakenPorts};
 use ferry_wire::config_change::{STALE, refuse_harms};
 use ferry_wire::format::Upgrade;
 use ferry_wire::selector::Selector;
@@ -183,19 +183,27 @@ impl Client {
         })
     }
 
-    /// Fails if a flow has this port, or may have it in a slot that cannot be searched.
-    pub fn check_unused(&self, port: &TakenPort) -> Result<(), Error> {
-        let wanted = Wanted { address: port.address, remote: None };
-        let found = self.survey(Purpose::Find(wanted), |slots| {
+    /// Fails if a flow has one of these ports, or may have one in a slot that cannot be searched.
+    pub fn check_unused(&self, ports: &TakenPorts) -> Result<(), Error> {
+        let (select, halves) = (ports.selector(), ports.halves());
+        let limit = if halves.is_some() { Survey::MAX_LISTED / 10 } else { Survey::MAX_LISTED };
+        let found = self.survey(Purpose::List(select, limit), |slots| {
             let served = self.slots()?.served();
             let slots = slots.map(|slots| &slots & &served).or(Some(served));
-            self.call(Method::POST, "/v1/flows", Some(&Search { wanted, slots }))
+            self.call(Method::POST, "/v1/flows/list", Some(&Listing { select, limit: Some(limit), slots }))
         })?;
-        let doubt = || format!("vips: not every slot could be searched for a flow that has {}", port.address);
-        let harm = port
-            .harm(found.flows.iter().map(|it| &it.flow))
-            .or_else(|| (!found.unseen.is_empty()).then(doubt));
-        refuse_harms(harm.as_slice()).map_err(Error::Rejected)
+        refuse_harms(ports.harm(found.flows.iter().map(|it| &it.flow)).as_slice())
+            .map_err(Error::Rejected)?;
+        let is_all_described = found.matched == found.flows.len() as u64;
+        match (found.unseen.is_empty(), is_all_described, halves) {
+            (true, true, _) => Ok(()),
+            // The selector also takes the flows of the ports in between, and they are too many to list.
+            (true, false, Some(halves)) => halves.iter().try_for_each(|half| self.check_unused(half)),
+            _ => {
+                refuse_harms(&[format!("vips: not every slot could be searched for a flow that has {ports}")])
+                    .map_err(Error::Rejected)
+            }
+        }
     }
 
     /// Counts the selected flows, and describes up to `limit` of them.
@@ -331,16 +339,19 @@ impl Client {
                 Ok(answer) => return answer,
                 Err(failure) => failure,
             };
-            self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+            if !failure.is::<Error>() {
+                self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+            }
             if began.elapsed() >= self.timeout {
-                return Err(Error::Unreachable(format!("{}: {}", endpoint.address, failure.root_cause())));
+                let silence = Error::Unreachable(format!("{}: {}", endpoint.address, failure.root_cause()));
+                return Err(failure.downcast().unwrap_or(silence));
             }
             std::thread::sleep(RETRY_AFTER);
         }
     }
 }
 
-/// The outer error is one that another try may cure.
+/// The outer error is one that another try may cure. It is an [`Error`] if the leader itself has given it.
 async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result<Result<T, Error>> {
     let response = request.timeout(ATTEMPT_TIMEOUT).send().await?;
     let status = response.status();
@@ -349,12 +360,14 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
         let advice = "use the `ferry` that the tier runs";
         return Ok(Ok(answer.map_err(|error| anyhow!("its answer cannot be read ({error}); {advice}"))?));
     }
+    let is_unfinished = response.headers().contains_key(reqwest::header::RETRY_AFTER);
     let Problem { error } = response.json().await.context(status)?;
     match status {
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(Err(Error::Denied(error))),
         StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT => {
             Ok(Err(Error::Rejected(error)))
         }
+        _ if is_unfinished => Err(Error::Rejected(error).into()),
         _ => Err(anyhow!(error)),
     }
 }

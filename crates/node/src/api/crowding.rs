@@ -13,6 +13,8 @@ pub enum Standing {
     Operator,
     /// It has sent no request yet, so it may be an operator's.
     Unknown,
+    /// It has sent nothing at all. An operator's first bytes come right behind its connection.
+    Silent,
     Other,
 }
 
@@ -30,7 +32,7 @@ impl Caller {
             IpAddr::V6(address) => IpAddr::V6((address.to_bits() >> 64 << 64).into()),
             ipv4 => ipv4,
         };
-        Self { host, standing: Arc::new(Mutex::new(Standing::Unknown)) }
+        Self { host, standing: Arc::new(Mutex::new(Standing::Silent)) }
     }
 
     pub fn note(&self, standing: Standing) {
@@ -52,4 +54,32 @@ pub fn first_to_go<'a>(callers: impl Iterator<Item = &'a Caller>) -> usize {
         .into_iter()
         .max_by_key(|&(host, standing, position)| (counts[&host], standing, Reverse(position)));
     first.map_or(0, |(.., position)| position)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether an operator amid its handshake keeps its place before a flood of these, from its own address.
+    fn survives(flood: Standing) -> bool {
+        let callers = Vec::from_iter((0..256).map(|_| Caller::new([192, 0, 2, 1].into())));
+        callers.iter().for_each(|caller| caller.note(flood));
+        callers[0].note(Standing::Unknown);
+        first_to_go(callers.iter()) != 0
+    }
+
+    #[test]
+    fn a_silent_connection_goes_before_an_older_handshake() {
+        assert!(survives(Standing::Silent));
+    }
+
+    // Known issue: journal/bugs/crowded-handshake.md
+    #[test]
+    #[should_panic(expected = "closed before its token was read")]
+    fn so_does_one_that_begins_a_handshake_and_never_ends_it() {
+        assert!(
+            survives(Standing::Unknown),
+            "the operator's connection was closed before its token was read"
+        );
+    }
 }

@@ -8,6 +8,7 @@ use axum::body::HttpBody;
 use axum::extract::Request;
 use axum::extract::rejection::{JsonRejection, PathRejection};
 use axum::http::StatusCode;
+use axum::http::header::RETRY_AFTER;
 use axum::response::{IntoResponse, Response};
 use ferry_wire::{ConfigError, CoordinatorId};
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,8 @@ pub struct Problem {
 pub enum Failure {
     Plain(StatusCode, String),
     NotLeading(NotLeading),
+    /// The leader has changed nothing, and goes on if it is asked again. `Retry-After` tells this 503 from the others.
+    Unfinished(String),
 }
 
 /// Rides on a response, to tell the relay where to try next.
@@ -51,6 +54,9 @@ impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         match self {
             Self::Plain(status, error) => (status, Json(Problem { error })).into_response(),
+            Self::Unfinished(error) => {
+                ([(RETRY_AFTER, "0")], Self::new(StatusCode::SERVICE_UNAVAILABLE, error)).into_response()
+            }
             Self::NotLeading(hint) => {
                 let error = "no coordinator leads; check that a majority of the log is up, and ask again";
                 (axum::Extension(hint), Self::new(StatusCode::SERVICE_UNAVAILABLE, error)).into_response()

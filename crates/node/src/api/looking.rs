@@ -1,7 +1,6 @@
 //! The endpoints that look at slots and flows. A viewer may use all but the one that kills.
 
 use std::collections::BTreeSet;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::http::{HeaderMap, StatusCode};
@@ -19,10 +18,11 @@ use super::failure::{Failure, NotLeading};
 use super::routes::{Answer, Body, Keyed, ask, key};
 use super::server::Asker;
 use super::survey::{kill_once, survey};
+use crate::streams::Target;
 
 /// The addresses of all the coordinators' APIs.
 #[derive(Clone)]
-pub struct Coordinators(pub Arc<[SocketAddr]>);
+pub struct Coordinators(pub Arc<[Target]>);
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -131,7 +131,10 @@ async fn kill_flows(asker: Asker, headers: HeaderMap, kill: Body<Kill>) -> Answe
         let error = "select: this would end every flow; give a host, a port, a VIP or a backend";
         return Err(Failure::new(StatusCode::BAD_REQUEST, error));
     }
-    kill_once(&asker, select, slots, key(&headers)?).await.map(Json)
+    // In a task of its own, so that it goes on if the client hangs up. A repeat would not finish it.
+    let key = key(&headers)?;
+    let kill = tokio::spawn(async move { kill_once(&asker, select, slots, key).await });
+    kill.await.map_err(|error| Failure::new(StatusCode::INTERNAL_SERVER_ERROR, error))?.map(Json)
 }
 
 /// Check that each slot has one owner, and each public port one flow.

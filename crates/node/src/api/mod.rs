@@ -7,9 +7,12 @@ mod endpoint;
 mod failure;
 mod keys;
 mod looking;
+mod older_leader;
 mod page;
 mod port_search;
 mod relay;
+#[cfg(test)]
+mod repeat_tests;
 pub mod roll;
 mod routes;
 mod server;
@@ -42,7 +45,11 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A coordinator serves the API on the port after the one at which nodes reach it.
 pub(crate) fn address_of(coordinator: SocketAddr) -> SocketAddr {
-    SocketAddr::new(coordinator.ip(), coordinator.port().saturating_add(1))
+    SocketAddr::new(coordinator.ip(), port_of(coordinator.port()))
+}
+
+pub(crate) fn port_of(coordinator: u16) -> u16 {
+    coordinator.saturating_add(1)
 }
 
 /// A new tier.

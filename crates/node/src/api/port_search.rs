@@ -4,11 +4,11 @@
 //! every slot that has an owner. If that takes longer than a request may, it goes on when the request is sent again.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
 
-use axum::http::StatusCode;
 use ferry_wire::SlotId;
-use ferry_wire::config::TakenPort;
-use ferry_wire::survey::{Purpose, Wanted};
+use ferry_wire::config::TakenPorts;
+use ferry_wire::survey::{Purpose, Survey};
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant};
 
@@ -19,51 +19,54 @@ use super::survey::{Turn, survey_in};
 /// After this long without a try, what a search has seen is too old.
 const KEPT_FOR: Duration = Duration::from_secs(5);
 
-/// The ports that are left, each with the slots that are left for it. None stands for all.
-type Left = VecDeque<(TakenPort, Option<BTreeSet<SlotId>>)>;
+/// Each network's ports that are left, with the slots that are left for them. None stands for all.
+type Left = VecDeque<(Arc<TakenPorts>, Option<BTreeSet<SlotId>>)>;
 
-/// The searches that ran out of time, each with its request's key.
+/// A request's key, and all the ports that it takes. The log has no such key yet, so nothing refuses it for other ports.
+type Search = (Option<String>, Vec<TakenPorts>);
+
+/// The searches that ran out of time.
 #[derive(Default)]
-pub struct Unfinished(Mutex<Vec<(Option<String>, Instant, Left)>>);
+pub struct Unfinished(Mutex<Vec<(Search, Instant, Left)>>);
 
 /// A line for the first of these ports that a flow has, if any has one.
 pub async fn harm(
     asker: &Asker,
-    ports: Vec<TakenPort>,
+    ports: Vec<TakenPorts>,
     key: &Option<String>,
 ) -> Result<Option<String>, Failure> {
     if ports.is_empty() {
         return Ok(None);
     }
     let turn = Turn::wait(asker).await;
-    let mut left =
-        asker.port_searches.take(key).unwrap_or_else(|| ports.into_iter().map(|it| (it, None)).collect());
-    while let Some((port, slots)) = left.pop_front_if(|_| !turn.is_over()) {
-        let wanted = Wanted { address: port.address, remote: None };
-        let found = survey_in(&turn, asker, Purpose::Find(wanted), slots).await?;
-        if let Some(harm) = port.harm(found.flows.iter().map(|it| &it.flow)) {
+    let search = (key.clone(), ports);
+    let whole = || search.1.iter().map(|it| (it.clone().into(), None)).collect();
+    let mut left = asker.port_searches.take(&search).unwrap_or_else(whole);
+    while let Some((ports, slots)) = left.pop_front_if(|_| !turn.is_over()) {
+        let purpose = Purpose::List(ports.selector(), Survey::MAX_FINDINGS as u32);
+        let found = survey_in(&turn, asker, purpose, Some(&ports), slots).await?;
+        if let Some(harm) = ports.harm(found.flows.iter().map(|it| &it.flow)) {
             return Ok(Some(harm));
         }
         if !found.unseen.is_empty() {
             let unseen = &asker.slot_map().await?.served() & &found.unseen.into_iter().collect();
             if !unseen.is_empty() {
-                left.push_front((port, Some(unseen)));
+                left.push_front((ports, Some(unseen)));
             }
         }
     }
-    let Some((port, _)) = left.front() else { return Ok(None) };
+    let Some((ports, _)) = left.front() else { return Ok(None) };
     let error = format!(
-        "not every slot could be searched for a flow that has {}, so nothing was changed; ask again, or give --force",
-        port.address
+        "not every slot could be searched for a flow that has {ports}, so nothing was changed; ask again, or give --force"
     );
-    asker.port_searches.0.lock().push((key.clone(), Instant::now(), left));
-    Err(Failure::new(StatusCode::SERVICE_UNAVAILABLE, error))
+    asker.port_searches.0.lock().push((search, Instant::now(), left));
+    Err(Failure::Unfinished(error))
 }
 
 impl Unfinished {
-    fn take(&self, key: &Option<String>) -> Option<Left> {
+    fn take(&self, search: &Search) -> Option<Left> {
         let mut all = self.0.lock();
         all.retain(|(_, since, _)| since.elapsed() < KEPT_FOR);
-        all.extract_if(.., |(of, ..)| of == key).last().map(|(.., left)| left)
+        all.extract_if(.., |(of, ..)| of == search).last().map(|(.., left)| left)
     }
 }

@@ -5,14 +5,14 @@ use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
+use axum::http::header::{self, AUTHORIZATION, CONTENT_TYPE};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::time::{sleep, timeout};
 
-use super::failure::{Failure, NotLeading};
+use super::failure::{Failure, NotLeading, Problem};
 use super::server::{MAX_BODY_BYTES, READ_TIMEOUT};
 use super::{ELECTION_TIMEOUT, Endpoint, IDEMPOTENCY_KEY, fresh_key};
 use crate::log::Trouble;
@@ -77,6 +77,9 @@ async fn pass_on(leader: &Endpoint, head: &Parts, body: Bytes) -> Option<Respons
         }
     }
     let response = request.body(body).timeout(LEADER_TIMEOUT).send().await.ok()?;
+    if response.headers().contains_key(header::RETRY_AFTER) {
+        return Some(Failure::Unfinished(response.json::<Problem>().await.ok()?.error).into_response());
+    }
     let status = Some(response.status()).filter(|&status| status != StatusCode::SERVICE_UNAVAILABLE)?;
     Some((status, [(CONTENT_TYPE, "application/json")], response.bytes().await.ok()?).into_response())
 }

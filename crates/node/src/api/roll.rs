@@ -20,6 +20,10 @@ use super::{Client, Error};
 const KEY_PREFIX: &str = "roll/";
 /// Marks a step for an instance whose drain had lowered the wanted size already.
 const WAS_DRAINED: &str = "drained";
+/// The log keeps a failed instance's back-off until it returns. One that failed longer than this before a roll is taken to be gone.
+const MAY_RETURN_FOR: Duration = Duration::from_hours(7 * 24);
+/// Marks one for an instance that an operator's drain had also left cordoned.
+const WAS_CORDONED: &str = "cordoned";
 const POLL_EVERY: Duration = Duration::from_millis(25);
 
 pub struct Roll<'a> {
@@ -45,6 +49,7 @@ struct Step {
     process: u32,
     drained: bool,
     was_drained: bool,
+    was_cordoned: bool,
 }
 
 impl Step {
@@ -59,7 +64,9 @@ impl Step {
             _ => InstanceId(note?.parse().ok()?),
         };
         let drained = operation.goal == Goal::Drain(instance) && operation.outcome == Some(Outcome::Complete);
-        Some(Self { began, size, instance, process, drained, was_drained: note == Some(WAS_DRAINED) })
+        let was_cordoned = note == Some(WAS_CORDONED);
+        let was_drained = was_cordoned || note == Some(WAS_DRAINED);
+        Some(Self { began, size, instance, process, drained, was_drained, was_cordoned })
     }
 }
 
@@ -91,6 +98,7 @@ impl<'a> Roll<'a> {
         if roll.left.is_empty()
             && roll.has_joined(current, process)?
             && is_whole(client.status()?)
+            && roll.lifted_cordons()?.is_empty()
             && roll.finish()?.is_empty()
         {
             let reason = "--resume: the last roll has nothing left to do; begin another without it";
@@ -128,7 +136,13 @@ impl<'a> Roll<'a> {
             Some(old) if self.is_old(old) => {
                 check_health(&status)?;
                 self.check_replaced(&status)?;
-                let note = if status.size.drained.contains(&id) { WAS_DRAINED } else { "" };
+                let note = if old.cordoned && !self.was_drained_by_a_roll(id)? {
+                    WAS_CORDONED
+                } else if status.size.drained.contains(&id) {
+                    WAS_DRAINED
+                } else {
+                    ""
+                };
                 self.achieve(Goal::Drain(id), old.process, note, attendant)?;
                 attendant.restart(old)?;
                 old.process
@@ -151,6 +165,7 @@ impl<'a> Roll<'a> {
                 false => self.achieve(Goal::Fill(id), old, "", attendant)?,
             }
         }
+        self.restore_cordons(attendant)?;
         let deadline = Instant::now() + timeout;
         while self.is_short(&self.client.status()?) {
             let size = self.size;
@@ -177,7 +192,7 @@ impl<'a> Roll<'a> {
         let steps: Vec<_> = steps.filter(|(_, step)| step.began == self.began).collect();
         let since = steps.first().map_or(status.unix_us, |(operation, _)| operation.began_unix_us);
         let failed_over = history.failovers.iter().filter(|it| it.unix_us >= since).map(|it| it.instance);
-        let age_s = status.unix_us.saturating_sub(since) / 1_000_000;
+        let age_s = status.unix_us.saturating_sub(since) / 1_000_000 + MAY_RETURN_FOR.as_secs();
         let failed = status.size.back_off.iter().filter(|it| it.failed_s_ago <= age_s).map(|it| it.instance);
         let unreached = failed_over.chain(failed).filter(|id| !self.drained.contains_key(id));
         let lost =
@@ -193,6 +208,34 @@ impl<'a> Roll<'a> {
             ensure!(still_runs, "instance {id} has failed or stopped since it was replaced");
         }
         Ok(())
+    }
+
+    /// A restart lifts a cordon, and so does taking the flows of the only other instance. Neither was the operator's
+    /// wish, so such an instance is drained again.
+    fn restore_cordons(&self, attendant: &mut impl Attendant) -> Result<()> {
+        for Step { instance, process, .. } in self.lifted_cordons()? {
+            let wanted = self.client.status()?.size.wanted;
+            self.achieve(Goal::Drain(instance), process, WAS_CORDONED, attendant)?;
+            // A tier that was short may have filled it already.
+            if self.client.status()?.size.wanted < wanted {
+                self.achieve(Goal::Keep(wanted), process, &instance.to_string(), attendant)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Its last steps for the instances that it found cordoned and that no longer are, unless a later command has put them to use.
+    fn lifted_cordons(&self) -> Result<Vec<Step>> {
+        let (operations, status) = (self.client.history()?.operations, self.client.status()?);
+        let last_step = |instance: &InstanceStatus| {
+            Step::read(operations.iter().rfind(|operation| match operation.goal {
+                Goal::Drain(id) | Goal::Fill(id) => id == instance.id,
+                Goal::Scale(_) => instance.slots > 0,
+                _ => false,
+            })?)
+        };
+        let steps = status.instances.iter().filter(|instance| !instance.cordoned).filter_map(last_step);
+        Ok(steps.filter(|step| step.began == self.began && step.was_cordoned).collect())
     }
 
     /// If an operator drained it, it is to stay empty.

@@ -2,7 +2,6 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -30,6 +29,7 @@ use super::looking::Coordinators;
 use super::{Endpoint, KeySources, auth, page, relay, routes};
 use crate::keys::{Keys, Token};
 use crate::log::Trouble;
+use crate::streams::Target;
 
 /// For each of a handshake, a request's head, and its body.
 pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
@@ -83,12 +83,13 @@ impl Server {
     /// `coordinators` are the addresses of all their APIs, in order. `deliver` must not block.
     pub fn new(
         sources: KeySources,
-        coordinators: &[SocketAddr],
+        coordinators: &[impl Clone + Into<Target>],
         log: Trouble,
         deliver: impl Fn(Question) + Send + Sync + 'static,
     ) -> Result<Self> {
         let keys = sources.keys.clone();
-        let endpoints = coordinators.iter().map(|&address| {
+        let coordinators: Arc<[Target]> = coordinators.iter().cloned().map(Into::into).collect();
+        let endpoints = coordinators.iter().cloned().map(|address| {
             let keys = keys.clone();
             Endpoint::trusting(address, move || Ok(keys.current().log.roots.clone()))
         });
@@ -100,7 +101,7 @@ impl Server {
             port_searches: Arc::default(),
         };
         let router = routes::router(asker)
-            .route_layer(Extension(Coordinators(coordinators.into())))
+            .route_layer(Extension(Coordinators(coordinators)))
             .route_layer(Extension(endpoints.clone()))
             .route_layer(Extension(sources))
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
@@ -125,6 +126,7 @@ impl Server {
     pub fn spawn(self, listener: std::net::TcpListener) -> Result<()> {
         let runtime = crate::one_thread_runtime()?;
         listener.set_nonblocking(true)?;
+        crate::sys::defer_accept(&listener, READ_TIMEOUT)?;
         let listener = runtime.block_on(async { TcpListener::from_std(listener) })?;
         std::thread::Builder::new()
             .name("api".into())
@@ -155,7 +157,9 @@ impl Server {
 
 async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router, caller: Caller) -> Result<()> {
     stream.set_nodelay(true)?;
-    if timeout(READ_TIMEOUT, page::is_plain_and_local(&stream)).await?? {
+    timeout(READ_TIMEOUT, stream.peek(&mut [0])).await??;
+    caller.note(Standing::Unknown);
+    if page::is_plain_and_local(&stream).await? {
         caller.note(Standing::Other);
         return speak_http(stream, router.layer(from_fn(page::allow_only_the_page))).await;
     }

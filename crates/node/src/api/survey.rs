@@ -10,9 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use ferry_protocol::receipts::KILL_BEGUN;
 use ferry_wire::api::{Killed, Request, Response};
+use ferry_wire::config::TakenPorts;
 use ferry_wire::selector::Selector;
-use ferry_wire::survey::{Answer, Conflict, FoundFlow, Purpose, Query, Sight, Survey};
+use ferry_wire::survey::{Answer, Conflict, FlowState, FoundFlow, Purpose, Query, Sight, Survey};
 use ferry_wire::table::Version;
 use ferry_wire::view::SlotMap;
 use ferry_wire::{Owner, SlotId};
@@ -46,11 +48,11 @@ pub async fn survey(
     purpose: Purpose,
     slots: Option<BTreeSet<SlotId>>,
 ) -> Result<Survey, Failure> {
-    survey_in(&Turn::wait(asker).await, asker, purpose, slots).await
+    survey_in(&Turn::wait(asker).await, asker, purpose, None, slots).await
 }
 
-/// Ends the selected flows, unless a request with this key has been answered. Then it gives that answer again, without the
-/// flows' details. If that left any slot unseen, it calls them all unseen.
+/// Ends the selected flows, unless a request with this key has begun. Then it gives that one's answer, without the
+/// flows' details. If that was cut short or left any slot unseen, it calls them all unseen.
 ///
 /// The key is looked up and noted within the turn. So a second copy of the request cannot pass the first, and a leader that was
 /// frozen in between is past its deadline, and ends nothing.
@@ -62,7 +64,7 @@ pub async fn kill_once(
 ) -> Result<Survey, Failure> {
     let request =
         |outcome| Request::Kill { select: select.into(), slots: slots.clone(), outcome, key: key.clone() };
-    let turn = Turn::wait(asker).await;
+    let mut turn = Turn::wait(asker).await;
     if let Some(Killed { flows: matched, is_complete }) = ask!(asker, request(None) => Killed)? {
         let slots = listed(&asker.slot_map().await?, slots.as_ref());
         return Ok(match is_complete {
@@ -70,7 +72,11 @@ pub async fn kill_once(
             false => Survey { matched, unseen: slots, ..Survey::default() },
         });
     }
-    let survey = survey_in(&turn, asker, Purpose::Kill(select), slots.clone()).await?;
+    turn.renew();
+    // The leader may die before it can note the outcome.
+    ask!(asker, request(Some(KILL_BEGUN)) => Killed)?;
+    turn.renew();
+    let survey = survey_in(&turn, asker, Purpose::Kill(select), None, slots.clone()).await?;
     let outcome = Killed { flows: survey.matched, is_complete: survey.unseen.is_empty() };
     ask!(asker, request(Some(outcome)) => Killed).map(|_| survey)
 }
@@ -88,6 +94,14 @@ impl<'a> Turn<'a> {
         Self { guard: timeout_at(deadline, asker.turn().lock()).await.ok(), deadline }
     }
 
+    /// Starts the time afresh, so that a wait for the log takes none from the walk. A turn that is over stays so.
+    fn renew(&mut self) {
+        let now = Instant::now();
+        if now < self.deadline {
+            self.deadline = now + SURVEY_TIME;
+        }
+    }
+
     pub fn is_over(&self) -> bool {
         Instant::now() >= self.deadline
     }
@@ -97,11 +111,12 @@ fn listed(map: &SlotMap, slots: Option<&BTreeSet<SlotId>>) -> Vec<SlotId> {
     (0..map.slots.len() as u32).map(SlotId).filter(|slot| slots.is_none_or(|it| it.contains(slot))).collect()
 }
 
-/// A [`survey`] in a turn that has been taken.
+/// A [`survey`] in a turn that has been taken. It finds `only` the flows that have one of these ports.
 pub async fn survey_in(
     turn: &Turn<'_>,
     asker: &Asker,
     purpose: Purpose,
+    only: Option<&Arc<TakenPorts>>,
     slots: Option<BTreeSet<SlotId>>,
 ) -> Result<Survey, Failure> {
     let before = asker.slot_map().await?;
@@ -111,7 +126,7 @@ pub async fn survey_in(
     }
 
     let claims = gather_claims(asker, &before.workers).await;
-    let mut walks = walk_all(asker, &before, &slots, purpose, turn.deadline).await;
+    let mut walks = walk_all(asker, &before, &slots, purpose, only, turn.deadline).await;
     let after = asker.slot_map().await?;
 
     let silent =
@@ -187,6 +202,7 @@ async fn walk_all(
     map: &SlotMap,
     slots: &[SlotId],
     purpose: Purpose,
+    only: Option<&Arc<TakenPorts>>,
     deadline: Instant,
 ) -> BTreeMap<SlotId, Walked> {
     let mut shares = BTreeMap::<Owner, Vec<SlotId>>::new();
@@ -196,7 +212,7 @@ async fn walk_all(
     // Once a listing has enough, the workers only count.
     let room = Arc::new(AtomicU32::new(purpose.most_flows() as u32));
     let walk_share = |(owner, slots): (Owner, Vec<SlotId>)| {
-        let (asker, room) = (asker.clone(), room.clone());
+        let (asker, room, only) = (asker.clone(), room.clone(), only.cloned());
         async move {
             let (mut walks, mut findings) = (Vec::new(), 0);
             for slot in slots {
@@ -204,7 +220,7 @@ async fn walk_all(
                     Purpose::List(selector, _) => Purpose::List(selector, room.load(Relaxed)),
                     other => other,
                 };
-                let walked = walk(&asker, owner, slot, purpose, deadline).await;
+                let walked = walk(&asker, owner, slot, purpose, only.as_ref(), deadline).await;
                 let found = walked.findings.flows.len();
                 room.fetch_update(Relaxed, Relaxed, |room| Some(room.saturating_sub(found as u32))).ok();
                 findings += found + walked.findings.conflicts.len();
@@ -228,14 +244,23 @@ async fn walk_all(
         .collect()
 }
 
-async fn walk(asker: &Asker, owner: Owner, slot: SlotId, purpose: Purpose, deadline: Instant) -> Walked {
+async fn walk(
+    asker: &Asker,
+    owner: Owner,
+    slot: SlotId,
+    purpose: Purpose,
+    only: Option<&Arc<TakenPorts>>,
+    deadline: Instant,
+) -> Walked {
     let (mut walked, mut next) = (Walked::default(), Some(0));
     while let Some(from) = next
         && Instant::now() < deadline
         && let Some(Answer { sight: Sight::Walked(step), .. }) =
-            query(asker, owner, Query::Walk { slot, from, purpose }).await
+            query(asker, owner, Query::Walk { slot, from, purpose, only: only.cloned() }).await
     {
-        let flows = step.flows.into_iter().map(|flow| FoundFlow { owner, slot, flow });
+        let is_wanted =
+            |it: &FlowState| only.is_none_or(|ports| ports.used_by(&it.ends, it.balanced).is_some());
+        let flows = step.flows.into_iter().filter(is_wanted).map(|flow| FoundFlow { owner, slot, flow });
         walked.findings.add_findings(purpose, flows, step.conflicts);
         walked.findings.matched += u64::from(step.matched);
         walked.records += u64::from(step.records);

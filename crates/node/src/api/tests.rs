@@ -344,9 +344,7 @@ fn nor_does_a_silent_flood_from_another_address() {
     assert!(an_operator_is_answered_after(|to| silent_flood([127, 0, 0, 2], to)));
 }
 
-// Known issue: journal/bugs/crowded-handshake.md
 #[test]
-#[should_panic(expected = "closed before its token was read")]
 fn nor_does_a_silent_flood_from_the_operators_own_address() {
     let is_answered = an_operator_is_answered_after(|to| silent_flood([127, 0, 0, 1], to));
     assert!(is_answered, "the operator's connection was closed before its token was read");

@@ -18,6 +18,7 @@ use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::client::{Client, Error, author};
 use super::failure::{Failure, NotLeading};
+use super::older_leader::{for_backends, for_protocols};
 use super::port_search;
 use super::routes::{Answer, Body, Keyed, ask, key, printable};
 use super::server::Asker;
@@ -41,7 +42,7 @@ pub struct VipOptions {
 }
 
 /// What a request has changed.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Default, Serialize, Deserialize, ToSchema)]
 pub struct VipChange {
     /// Whether there was anything to do.
     #[serde(default)]
@@ -244,12 +245,19 @@ impl Client {
         backends: &[SocketAddr],
         keys: &Value,
     ) -> Result<VipChange, Error> {
-        self.call(method, &path(name, backends, &[("force", self.force)]), Some(keys))
+        for_backends(backends, |some| {
+            self.call(method.clone(), &path(name, some, &[("force", self.force)]), Some(keys))
+        })
     }
 
     /// Likewise for a DELETE. With `all` the name may fit two VIPs, or one that has left the configuration.
     pub fn remove_vip(&self, name: VipName, backends: &[SocketAddr], all: bool) -> Result<VipChange, Error> {
-        self.call(Method::DELETE, &path(name, backends, &[("all", all)]), None::<&Value>)
+        let remove = |name| {
+            for_backends(backends, |some| {
+                self.call(Method::DELETE, &path(name, some, &[("all", all)]), None::<&Value>)
+            })
+        };
+        if all { for_protocols(name, remove) } else { remove(name) }
     }
 }
 

@@ -3,7 +3,6 @@
 //! The tier goes on without them, so its state machine does not notice. But the next loss may leave it with no leader.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -17,6 +16,7 @@ use tokio_rustls::TlsConnector;
 use crate::keys::{Keys, Role};
 use crate::log::Access;
 use crate::log::rpc::Connection;
+use crate::streams::Target;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -29,12 +29,14 @@ pub struct Peers(Arc<Mutex<BTreeMap<(&'static str, usize), String>>>);
 
 impl Peers {
     /// Call it within a Tokio runtime. A frozen process still accepts connections, so it must finish a handshake.
-    pub fn watch_coordinator(&self, id: usize, api: SocketAddr, keys: Keys) {
+    pub fn watch_coordinator(&self, id: usize, api: Target, keys: Keys) {
         let message = format!("coordinator {id} is out of reach at {api}; start it, or mend its network");
         self.watch(("coordinators", id), message, move || {
             let tls = TlsConnector::from(keys.current().client.clone());
+            let addresses = api.addresses();
             async move {
-                tls.connect(Role::Coordinator.server_name(), TcpStream::connect(api).await?).await?;
+                tls.connect(Role::Coordinator.server_name(), TcpStream::connect(&addresses[..]).await?)
+                    .await?;
                 Ok(())
             }
         });

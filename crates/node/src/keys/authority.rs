@@ -128,15 +128,40 @@ impl State {
         let mut generations = roots.map(secrets).collect::<Result<Vec<_>>>()?;
         generations.sort_by_key(|it| it.number);
         let certificate = Contents::of_pem(&read(&Role::Coordinator.certificate_path(dir))?)?;
-        let hosts = certificate.names.into_iter().filter(|name| !name.ends_with(".invalid")).collect();
-        let mut nodes = BTreeSet::new();
-        if dir.join(NODES).exists() {
-            for folder in fs::read_dir(dir.join(NODES))? {
-                nodes.extend(folder?.file_name().to_string_lossy().parse::<NodeName>());
-            }
-        }
-        Ok(Self { nodes, uses: certificate.generation, ..Self::new(generations, hosts)? })
+        let (nodes, uses) = (nodes_with_folders(dir)?, certificate.generation);
+        Ok(Self { nodes, uses, ..Self::new(generations, hosts_in(certificate).collect())? })
     }
+
+    /// A state from a backup lacks the hosts and nodes that have been issued keys since, and would shut them out at the
+    /// next rotation. Their certificates show them. What only the state has stays too, since a command may have been interrupted.
+    fn add_issued(&mut self, dir: &Path) -> Result<()> {
+        let present = |role: Role, dir: &Path| {
+            let certificate = Contents::of_pem(&read(&role.certificate_path(dir)).ok()?).ok()?;
+            let has_signed = |it: &Secrets| it.number == certificate.generation && it.root_key.is_some();
+            self.generations.iter().any(has_signed).then_some(certificate)
+        };
+        let known = names(Role::Coordinator, None, &self.hosts);
+        let hosts = present(Role::Coordinator, dir).into_iter().flat_map(hosts_in);
+        self.hosts.extend(hosts.filter(|host| !known.contains(host)));
+        let is_issued =
+            |node: &&NodeName| present(node.role, &dir.join(NODES).join(node.to_string())).is_some();
+        self.nodes.extend(nodes_with_folders(dir)?.difference(&self.revoked).filter(is_issued));
+        Ok(())
+    }
+}
+
+fn hosts_in(certificate: Contents) -> impl Iterator<Item = String> {
+    certificate.names.into_iter().filter(|name| !name.ends_with(".invalid"))
+}
+
+fn nodes_with_folders(dir: &Path) -> Result<BTreeSet<NodeName>> {
+    let mut nodes = BTreeSet::new();
+    if dir.join(NODES).is_dir() {
+        for folder in fs::read_dir(dir.join(NODES))? {
+            nodes.extend(folder?.file_name().to_string_lossy().parse::<NodeName>());
+        }
+    }
+    Ok(nodes)
 }
 
 impl Authority {
@@ -167,6 +192,7 @@ impl Authority {
              run `ferry keys rotate`",
             path.display()
         );
+        state.add_issued(dir)?;
         // Between rotations an operator may put tokens of their own choice in the files.
         if let ([only], Ok(tokens)) = (&mut state.generations[..], load_tokens(dir)) {
             only.tokens = tokens;

@@ -54,7 +54,7 @@ pub const DEFAULT_VALIDITY: &str = "2years";
 
 /// Reads `--valid-for`. The lower bound catches `6m`, which is minutes.
 pub fn parse_validity(text: &str) -> Result<Duration> {
-    let (validity, day) = (humantime::parse_duration(text)?, Duration::from_hours(24));
+    let (validity, day) = (ferry_wire::duration::parse(text)?, Duration::from_hours(24));
     ensure!(
         (day..=day * 36_525).contains(&validity),
         "give between a day and 100 years, such as 90days or 2years"

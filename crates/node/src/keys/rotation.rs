@@ -23,7 +23,7 @@ pub struct Rotation {
     #[arg(long)]
     pub keep_tokens: bool,
     /// How long the nodes have to take up each step's files.
-    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = humantime::parse_duration)]
+    #[arg(long, value_name = "TIME", default_value = "1m", value_parser = ferry_wire::duration::parse)]
     pub wait: Duration,
     /// Do not wait for these nodes while they do not answer. Each is cut off until it has the latest files.
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]

@@ -279,9 +279,7 @@ fn a_node_whose_key_is_lost_is_issued_another() {
     assert!(!Node::start(&authority, "switch-0").give(authority.dir(), &[]).shared);
 }
 
-// Known issue: journal/bugs/old-hosts.md
 #[test]
-#[should_panic(expected = "the new host was dropped")]
 fn an_authority_from_before_a_change_of_hosts_does_not_undo_it() {
     let ((dir, mut authority), copy) = (authority(&[]), tempfile::tempdir().unwrap());
     let take = |file: &str| _ = fs::copy(dir.path().join(file), copy.path().join(file)).unwrap();
@@ -291,4 +289,24 @@ fn an_authority_from_before_a_change_of_hosts_does_not_undo_it() {
     Authority::open(copy.path()).and_then(|old| old.save()).ok();
     let names = Contents::of_pem(&read(&Role::Log.certificate_path(copy.path())).unwrap()).unwrap().names;
     assert!(names.contains("10.0.0.9"), "the new host was dropped");
+}
+
+#[test]
+fn nor_does_it_leave_a_later_node_out_of_the_next_rotation() {
+    let (dir, mut authority) = authority(&[]);
+    let (state, node) = (dir.path().join("authority.json"), name("switch-0"));
+    let old = fs::read(&state).unwrap();
+    authority.issue(&[node], &[]).unwrap();
+    let copy = tempfile::tempdir().unwrap();
+    fs::write(&state, old).unwrap();
+    files(dir.path()).iter().for_each(|it| fs::rename(dir.path().join(it), copy.path().join(it)).unwrap());
+    let mut authority = Authority::open(copy.path()).unwrap();
+    (0..3).for_each(|_| _ = authority.advance(YEAR, false).unwrap());
+    let certificate = read(&node.role.certificate_path(&authority.folder_of(node))).unwrap();
+    assert_eq!(Contents::of_pem(&certificate).unwrap().generation, 2);
+}
+
+#[test]
+fn a_validity_that_overflows_is_an_error() {
+    assert!(parse_validity("18446744073709551615s 1000ms").is_err());
 }

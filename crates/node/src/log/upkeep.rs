@@ -39,7 +39,7 @@ pub enum Compaction {
 }
 
 fn retention(text: &str) -> Result<Duration> {
-    let time = humantime::parse_duration(text)?;
+    let time = ferry_wire::duration::parse(text)?;
     anyhow::ensure!(time >= Duration::from_secs(1), "give one second or more");
     Ok(time)
 }

@@ -1,7 +1,8 @@
 //! Public ports that are VIPs or port forwards.
 //!
 //! Any number of connections share such a port, and anybody outside can open them. So the log does not list them. It
-//! says where the port led instead. The owner of the port's slot writes that, as it writes all else about the port.
+//! says where the port led instead. Any slot may serve it, and one worker can learn of a change long before another. So
+//! every worker logs each change, and the owner of the port's slot also repeats it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, SocketAddrV4};
@@ -59,7 +60,8 @@ impl Forwards {
     /// Call this before each turn is recorded.
     pub fn follow(&mut self, table: &RoutingTable, policy: &Policy) {
         let configuration = (table.identity, table.configured);
-        if self.configuration.replace(configuration) == Some(configuration) {
+        let before = self.configuration.replace(configuration);
+        if before == Some(configuration) {
             return;
         }
         let listed = table.config.vips.iter().map(|vip| {
@@ -76,6 +78,10 @@ impl Forwards {
             SocketAddr::V4(mapping) => Some((policy.slot_that_lists(mapping), Forward { mapping, to })),
             SocketAddr::V6(_) => None,
         }));
+        // A worker's first table does not say since when it has had its forwards.
+        if before.is_none_or(|(identity, _)| identity != table.identity) {
+            self.due.values_mut().for_each(|is_new| *is_new = false);
+        }
     }
 
     pub(super) fn replace(&mut self, forwards: impl IntoIterator<Item = (SlotId, Forward)>) {
@@ -100,13 +106,13 @@ impl Forwards {
         }
     }
 
-    /// What the owner of these slots must log now.
+    /// What a worker with these slots must log now.
     pub(super) fn take_due(&mut self, now: Time, owned: &BTreeSet<SlotId>) -> Vec<Entry> {
         if now >= self.repeat_at && self.due.is_empty() {
             self.repeat_at = now + REPEAT_EVERY;
             self.repeat(owned);
         }
-        let due = std::mem::take(&mut self.due).into_iter().filter(|((slot, _), _)| owned.contains(slot));
+        let due = std::mem::take(&mut self.due).into_iter();
         let entry = |((slot, mapping), new)| {
             let to = self.known.get(&slot)?.get(&mapping)?.clone();
             Some(Entry::Forwarded { slot, new, forward: Forward { mapping, to } })

@@ -1,6 +1,7 @@
 //! The file that a worker is writing. It keeps each line in memory until the disk has confirmed it, and notices when
 //! another program, such as gzip or logrotate, takes the file away.
 
+use std::fmt::Display;
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
@@ -28,15 +29,21 @@ pub struct OpenFile {
     written: usize,
 }
 
+/// An empty file for this worker's lines from now on.
+pub fn create_file(dir: &Path, worker: impl Display) -> io::Result<(PathBuf, File)> {
+    let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string().replace([':', '-'], "");
+    fs::create_dir_all(dir)?;
+    let path = dir.join(format!("worker-{worker}-{time}.{EXTENSION}"));
+    let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o640).open(&path)?;
+    // This keeps `ferry prune` away. On a file system with no locks the log is still written, and that command fails.
+    file.try_lock().ok();
+    File::open(dir)?.sync_all()?;
+    Ok((path, file))
+}
+
 impl OpenFile {
     pub fn create(dir: &Path, troubles: Arc<Troubles>) -> io::Result<Self> {
-        let time = humantime::format_rfc3339_micros(SystemTime::now()).to_string().replace([':', '-'], "");
-        fs::create_dir_all(dir)?;
-        let path = dir.join(format!("worker-{}-{time}.{EXTENSION}", troubles.worker));
-        let file = OpenOptions::new().read(true).write(true).create_new(true).mode(0o640).open(&path)?;
-        // This keeps `ferry prune` away. On a file system with no locks the log is still written, and that command fails.
-        file.try_lock().ok();
-        File::open(dir)?.sync_all()?;
+        let (path, file) = create_file(dir, troubles.worker)?;
         let (chain, tail) = Default::default();
         Ok(Self { dir: dir.into(), troubles, path, file, chain, tail, tail_at: 0, written: 0 })
     }

@@ -1,15 +1,15 @@
-//! The NAT log's part on a worker's thread. It never waits: what the queue has no room for is counted.
+//! The NAT log's part on a worker's thread. It never waits: what even the backlog has no room for is counted.
 //!
 //! Once its lease has lapsed, a worker cannot tell whether a successor has its slots. So its entries wait, as its
 //! packets do, for the next lease or for the fence.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, LinkedList};
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::{self, Receiver, SyncSender};
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,14 +17,21 @@ use ferry_flows::PortNote;
 use ferry_wire::event::Event;
 use ferry_wire::survey::Ends;
 use ferry_wire::{Epoch, Identity, SlotId, Time, WorkerId};
+use tracing::error;
 
-use super::Entry;
 use super::forwards::Forwards;
 use super::scribe::Scribe;
+use super::spool::{self, Spool};
+use super::{Entry, recover};
 use crate::metrics::Sheet;
 
 /// Several seconds' worth, at ten thousand new connections a second.
 const QUEUED_ENTRIES: usize = 1 << 16;
+/// So many more wait for a disk that has stalled. They take about 100 MB, and as much again in the spool.
+const BACKLOG_ENTRIES: usize = 1 << 19;
+/// A turn moves at most so many of them to the queue, which takes it under a millisecond.
+const BACKLOG_STEP: usize = 1 << 13;
+const RECOVER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// If a worker dies, about this much of its end is unknown.
 const ALIVE_EVERY: Duration = Duration::from_millis(100);
 const LIST_SLOTS_EVERY: Duration = Duration::from_secs(60);
@@ -36,6 +43,10 @@ const FAREWELL: Duration = Duration::from_mins(2);
 
 pub struct Recorder {
     queue: SyncSender<(Time, Entry)>,
+    /// What the queue has had no room for. A list grows without a pause for copying, and takes no memory while it is empty.
+    backlog: LinkedList<(Time, Entry)>,
+    pub(super) backlog_entries: usize,
+    spool: Option<Spool>,
     pub troubles: Arc<Troubles>,
     pub forwards: Forwards,
     identity: Identity,
@@ -87,19 +98,37 @@ impl Recorder {
         let (queue, entries) = mpsc::sync_channel(QUEUED_ENTRIES);
         let (done, farewell) = mpsc::sync_channel(0);
         let troubles = Arc::new(Troubles { worker, ..Troubles::default() });
-        let scribe = Scribe::new(dir, troubles.clone()).with_context(|| {
+        let mut scribe = Scribe::new(dir, troubles.clone()).with_context(|| {
             format!("--nat-log: cannot write in {}; choose another folder", dir.display())
+        })?;
+        // The log is better written without a spool than not at all.
+        let spool = Spool::create(dir, worker).inspect_err(|error| {
+            error!(%worker, %error, "cannot write in {}, so a kill would lose NAT log lines", spool::FOLDER);
+            troubles.errors.fetch_add(1, Relaxed);
+        });
+        let (spool, progress) = spool.ok().unzip();
+        scribe.progress = progress;
+        let (dir, shared) = (dir.to_owned(), Arc::downgrade(&troubles));
+        std::thread::Builder::new().name("nat log recovery".into()).spawn(move || {
+            while let (Err(error), Some(troubles)) = (recover(&dir, None), shared.upgrade()) {
+                error!(%error, "cannot recover a dead worker's NAT log lines from {}", spool::FOLDER);
+                troubles.errors.fetch_add(1, Relaxed);
+                std::thread::sleep(RECOVER_AGAIN_AFTER);
+            }
         })?;
         std::thread::Builder::new().name(format!("nat log {worker}")).spawn(move || {
             scribe.run(&entries);
             drop(done);
         })?;
-        Ok(Self { farewell: Some(farewell), ..Self::new(queue, troubles) })
+        Ok(Self { farewell: Some(farewell), spool, ..Self::new(queue, troubles) })
     }
 
     pub(super) fn new(queue: SyncSender<(Time, Entry)>, troubles: Arc<Troubles>) -> Self {
         Self {
             queue,
+            backlog: LinkedList::new(),
+            backlog_entries: BACKLOG_ENTRIES,
+            spool: None,
             troubles,
             forwards: Forwards::default(),
             identity: Identity::default(),
@@ -116,7 +145,7 @@ impl Recorder {
         }
     }
 
-    /// Takes all that one turn of a worker brought. The tier has `slots_in_tier`.
+    /// Takes all that one turn of a worker brought, before its packets are sent. The tier has `slots_in_tier`.
     pub fn record(
         &mut self,
         now: Time,
@@ -124,6 +153,7 @@ impl Recorder {
         notes: impl Iterator<Item = PortNote>,
         slots_in_tier: u32,
     ) {
+        self.queue_backlog();
         events.iter().for_each(|(at, event)| self.follow(*at, event));
         for PortNote { at, slot, flow, opened, cause } in notes {
             self.send(
@@ -132,6 +162,14 @@ impl Recorder {
             );
         }
         self.forwards.take_due(now, &self.slots).into_iter().for_each(|entry| self.send(now, entry));
+        self.vouch(now, slots_in_tier);
+        if self.spool.as_mut().is_some_and(|spool| spool.commit(self.troubles.saved.load(Relaxed)).is_err()) {
+            self.troubles.errors.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Says that the log is whole so far, or how much it lacks, if that is due.
+    fn vouch(&mut self, now: Time, slots_in_tier: u32) {
         if now < self.alive_at || now >= self.leased_until {
             return;
         }
@@ -154,10 +192,14 @@ impl Recorder {
     }
 
     /// Waits for the disk, once the worker has left. Fails if entries are missing and the log does not say so.
-    pub fn finish(self) -> Result<()> {
-        drop(self.queue);
+    pub fn finish(mut self) -> Result<()> {
+        // This would wait for as long as the disk does.
+        let hand_over = move || self.backlog.into_iter().all(|entry| self.queue.send(entry).is_ok());
+        std::thread::Builder::new().name("nat log backlog".into()).spawn(hand_over)?;
         self.farewell.inspect(|done| _ = done.recv_timeout(FAREWELL));
-        let lost = self.lost + self.queued - self.troubles.saved.load(Relaxed);
+        let unsaved = self.queued - self.troubles.saved.load(Relaxed);
+        self.spool.take_if(|_| unsaved == 0).into_iter().for_each(Spool::remove);
+        let lost = self.lost + unsaved;
         ensure!(
             lost == 0,
             "the NAT log of worker {} has lost its last {lost} entries; check the disk of --nat-log",
@@ -169,7 +211,7 @@ impl Recorder {
     /// Goes on with the hourly listing of open flows, if a `step` is due. The turn must have been recorded.
     pub fn list_flows(&mut self, now: Time, step: impl FnOnce(SlotId, u32) -> (Vec<Ends>, Option<u32>)) {
         let listing = self.listing.get_or_insert_with(|| Listing::after(now));
-        if now < listing.step_at || now >= self.leased_until || self.lost > 0 {
+        if now < listing.step_at || now >= self.leased_until || self.lost > 0 || !self.backlog.is_empty() {
             return;
         }
         let Some(&slot) = self.slots.range(listing.slot..).next() else {
@@ -239,7 +281,29 @@ impl Recorder {
     }
 
     fn try_queue(&mut self, at: Time, entry: Entry) -> bool {
-        self.queue.try_send((at, entry)).inspect(|()| self.queued += 1).is_ok()
+        let number = self.queued;
+        self.spool.iter_mut().for_each(|spool| spool.add(number, self.identity, at, &entry));
+        let refused = if self.backlog.is_empty() { self.offer((at, entry)) } else { Some((at, entry)) };
+        if refused.is_some() && self.backlog.len() >= self.backlog_entries {
+            return false;
+        }
+        self.backlog.extend(refused);
+        self.queued += 1;
+        true
+    }
+
+    fn queue_backlog(&mut self) {
+        for _ in 0..BACKLOG_STEP {
+            let Some(first) = self.backlog.pop_front() else { return };
+            if let Some(refused) = self.offer(first) {
+                return self.backlog.push_front(refused);
+            }
+        }
+    }
+
+    /// Returns the entry if the queue has no room for it.
+    fn offer(&self, entry: (Time, Entry)) -> Option<(Time, Entry)> {
+        self.queue.try_send(entry).err().map(|(TrySendError::Full(it) | TrySendError::Disconnected(it))| it)
     }
 
     fn count_loss(&mut self) {

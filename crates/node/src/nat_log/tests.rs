@@ -2,6 +2,7 @@
 
 mod files;
 mod model;
+mod spool;
 
 use std::fs;
 use std::io::Write;
@@ -477,6 +478,7 @@ fn a_lease_that_lapses_and_is_renewed_leaves_no_gap() {
 fn a_full_queue_keeps_no_worker_waiting_and_the_log_says_what_it_lost() {
     let (queue, entries) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
+    recorder.backlog_entries = 0;
     let notes = |count| {
         (0..count).map(|client| PortNote {
             at: at(0),
@@ -666,12 +668,43 @@ fn a_forwarded_port_is_never_said_to_be_nobodys_and_its_hosts_are_named() {
     assert_eq!([3200, 8000].map(|at| ask(&dir, at)), [(); 2].map(|()| (vec![(1, None)], false)));
 }
 
-// Known issue: journal/bugs/nat-log-tail.md
 #[test]
-#[should_panic(expected = "flows are missing")]
 fn no_flow_is_missing_from_the_log_of_a_slow_disk() {
     let (queue, _unread) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
     recorder.record(at(1), &[(at(1), leased(9))], [note(1, true); 3].into_iter().flatten(), 1);
     assert_eq!(recorder.troubles.lost.load(Relaxed), 0, "flows are missing");
+}
+
+/// The owner of the port's slot is cut off from the leader, and hears of the forward 400 s after another worker.
+#[test]
+fn nor_is_one_that_another_worker_served_before_its_slots_owner_knew() {
+    let log = |slot, hears_at| {
+        let (queue, entries) = mpsc::sync_channel(1000);
+        let mut recorder = Recorder::new(queue, Arc::default());
+        let serving = Event::Serving { epoch: Epoch(1), slots: vec![slot], inherited: true };
+        recorder.record(at(1), &[(at(1), leased(999)), (at(1), serving)], [].into_iter(), 2);
+        recorder.forwards.replace([(SLOT, Forward { mapping: PORT.parse().unwrap(), to: Vec::new() })]);
+        [hears_at, 900].into_iter().for_each(|now| recorder.record(at(now), &[], [].into_iter(), 2));
+        file(&Vec::from_iter(entries.try_iter().map(|(at, entry)| ((at - Time::ZERO).as_secs(), entry))))
+    };
+    let dir = tempfile::tempdir().unwrap();
+    let is_certain = |at| {
+        let history = History::read(dir.path(), PORT.parse().unwrap(), Some(Duration::ZERO)).unwrap();
+        history.during(Window::instant(second(at))).is_certain()
+    };
+    fs::write(dir.path().join("owner.jsonl"), log(SLOT, 500)).unwrap();
+    assert!(!is_certain(300), "the other worker's file is missing");
+    fs::write(dir.path().join("other.jsonl"), log(SlotId(1), 100)).unwrap();
+    assert_eq!([50, 300].map(is_certain), [true, false]);
+}
+
+#[test]
+fn a_worker_that_starts_calls_no_forward_new() {
+    let vip = "vips = [{ address = '198.51.100.1:80', backends = [{ address = '172.16.0.2:80' }] }]";
+    let config = toml::from_str::<ferry_wire::ConfigFile>(vip).unwrap().resolve([1, 2]).unwrap();
+    let (table, mut forwards) =
+        (ferry_wire::table::RoutingTable::new(0, config), forwards::Forwards::default());
+    forwards.follow(&table, &ferry_flows::Policy::of(&table));
+    assert!(matches!(forwards.take_due(at(1), &[].into())[..], [Entry::Forwarded { new: false, .. }]));
 }

@@ -1,25 +1,34 @@
 //! Telling the files of several tiers apart. Each tier numbers its slots from 0, so one's lines say nothing of another's ports.
 //!
 //! Tiers that follow each other are read together, since one may have been founded over the other, with its addresses.
+//! A restored tier counts as another, because the original may still run, as it does beside a drill.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::SystemTime;
+
+use ferry_wire::Identity;
 
 use super::Gap;
 
 /// What one file shows of where it comes from.
 #[derive(Default)]
 pub(super) struct Origin {
-    pub tiers: BTreeSet<u64>,
+    pub tiers: BTreeSet<Identity>,
     /// The times of its first and last lines.
     pub span: Option<Gap>,
+    /// Likewise, of the lines at which it had slots. A tier's workers join while the one that it replaces still serves.
+    /// They are kept by the tier that it had `named_last`, since a file can span a restore.
+    pub serving: BTreeMap<Option<Identity>, Gap>,
+    pub named_last: Option<Identity>,
+    /// When it first took empty slots that may have had an earlier owner. A new tier's first have had none.
+    pub succeeded_at: Option<SystemTime>,
     pub names_the_port: bool,
 }
 
 pub(super) struct Tiers {
     files: Vec<Origin>,
-    /// When each tier's logs begin and end.
-    spans: BTreeMap<u64, Gap>,
+    /// When each tier is first and last seen to have slots.
+    spans: BTreeMap<Identity, Gap>,
 }
 
 impl Tiers {
@@ -29,7 +38,7 @@ impl Tiers {
         let mut in_order: Vec<_> =
             files.iter_mut().filter_map(|it| Some((it.span?, &mut it.tiers))).collect();
         in_order.sort_by_key(|&(span, _)| span);
-        let (mut seams, mut spans) = (BTreeMap::<SystemTime, u64>::new(), BTreeMap::new());
+        let (mut seams, mut spans) = (BTreeMap::<SystemTime, Identity>::new(), BTreeMap::new());
         for index in (0..in_order.len()).chain((0..in_order.len()).rev()) {
             let (span, tiers) = &mut in_order[index];
             if tiers.is_empty() {
@@ -37,6 +46,11 @@ impl Tiers {
             }
             if let Some(&tier) = tiers.first().filter(|_| tiers.len() == 1) {
                 seams.extend([(span.from, tier), (span.until, tier)]);
+            }
+        }
+        for file in &files {
+            let only = file.tiers.first().copied().filter(|_| file.tiers.len() == 1);
+            for (tier, span) in file.serving.iter().filter_map(|(tier, span)| Some((tier.or(only)?, span))) {
                 let all = spans.entry(tier).or_insert(*span);
                 *all = Gap { from: all.from.min(span.from), until: all.until.max(span.until) };
             }
@@ -46,25 +60,54 @@ impl Tiers {
 
     /// For each file, whether it is to be left out: its tier ran beside one that has the port, or may have.
     pub fn foreign(&self) -> Vec<bool> {
-        let own: BTreeSet<_> =
-            self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers).collect();
-        let mut foreign: BTreeSet<_> = own.iter().flat_map(|&&tier| self.beside(tier)).collect();
+        let own = self.own();
+        let mut foreign: BTreeSet<_> = own.iter().flat_map(|&tier| self.beside(tier)).collect();
+        foreign.extend(
+            self.later()
+                .filter(|&(tier, span)| !self.claims_to_succeed(tier, span.from))
+                .map(|(tier, _)| tier),
+        );
         foreign.retain(|tier| !own.contains(tier));
         let is_foreign =
             |file: &Origin| !foreign.is_empty() && !file.names_the_port && file.tiers.is_subset(&foreign);
         self.files.iter().map(is_foreign).collect()
     }
 
-    /// The lives of the tiers that ran beside another.
+    /// The lives of the tiers that ran beside another, or may have.
     pub fn mixed(&self) -> Vec<Gap> {
         self.spans
             .iter()
             .filter(|&(&tier, _)| self.beside(tier).next().is_some())
             .map(|(_, &span)| span)
+            .chain(self.later().map(|(_, span)| span))
             .collect()
     }
 
-    fn beside(&self, tier: u64) -> impl Iterator<Item = u64> {
+    /// The tiers that began after the logs of the port's own end, and took over none of its workers. The port's tier may still
+    /// run, and its later files not have been copied yet.
+    fn later(&self) -> impl Iterator<Item = (Identity, Gap)> {
+        let own = self.own();
+        let end = own.iter().filter_map(|tier| self.spans.get(tier)).map(|span| span.until).max();
+        self.spans.iter().map(|(&tier, &span)| (tier, span)).filter(move |&(tier, span)| {
+            end.is_some_and(|end| end < span.from)
+                && self.files_of(tier).all(|file| file.tiers.is_disjoint(&own))
+        })
+    }
+
+    /// Whether it `began` as one does that is restored, or founded over another.
+    fn claims_to_succeed(&self, tier: Identity, began: SystemTime) -> bool {
+        self.files_of(tier).any(|file| file.succeeded_at == Some(began))
+    }
+
+    fn own(&self) -> BTreeSet<Identity> {
+        self.files.iter().filter(|it| it.names_the_port).flat_map(|it| &it.tiers).copied().collect()
+    }
+
+    fn files_of(&self, tier: Identity) -> impl Iterator<Item = &Origin> {
+        self.files.iter().filter(move |file| file.tiers.contains(&tier))
+    }
+
+    fn beside(&self, tier: Identity) -> impl Iterator<Item = Identity> {
         let span = self.spans.get(&tier);
         let overlaps =
             move |other: &Gap| span.is_some_and(|span| span.from < other.until && other.from < span.until);

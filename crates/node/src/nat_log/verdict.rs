@@ -166,6 +166,11 @@ impl History {
                 doubts.insert(why);
             }
         }
+        // Any worker may have served it as a forward, before the owner of its slot had heard of that.
+        let is_covered = |slot| self.slots.get(&SlotId(slot)).is_some_and(|it| it.covers(shown));
+        if candidates.is_empty() && gaps.is_empty() && !(0..self.slots_in_tier).all(is_covered) {
+            gaps.push(Gap { from: shown.from, until: shown.until });
+        }
         if doubts.contains(&Doubt::UnknownClock) {
             candidates = self.holdings(shown.widened(UNKNOWN_CLOCK_MARGIN), window);
         }
@@ -307,6 +312,11 @@ impl SlotHistory {
     fn doubts(&self, known: SystemTime, time: SystemTime) -> impl Iterator<Item = (Gap, Doubt)> {
         let matters = self.doubted.iter().filter(move |(gap, _)| gap.from <= time && known < gap.until);
         matters.map(move |&(Gap { from, until }, why)| (Gap { from, until: until.min(time) }, why))
+    }
+
+    fn covers(&self, window: Window) -> bool {
+        self.covered.iter().any(|&(from, until)| from <= window.from && window.from <= until)
+            && self.gaps(window.from, window.until).is_empty()
     }
 
     /// What is not covered between the two.

@@ -161,3 +161,28 @@ fn one_nodes_secrets_seal_nothing_in_anothers_name() {
     let opened = open(&mut living(to), &sealed(&mut other, to));
     assert_ne!(opened, Ok(named), "a worker's secret sealed a datagram in a switch's name");
 }
+
+#[test]
+fn a_datagram_for_any_life_opens_once_though_a_later_life_of_its_sender_has_been_heard() {
+    let mut receiver = living(worker(0, 2));
+    assert!(open(&mut receiver, &sealed(&mut living(switch(0, 9)), worker(0, 2))).is_ok());
+    let datagram = sealed(&mut living(switch(0, 1)), worker(0, 0));
+    assert_eq!(
+        [(); 2].map(|()| open(&mut receiver, &datagram)),
+        [Ok(switch(0, 0)), Err(Rejection::Replayed)]
+    );
+    assert_eq!(open(&mut living(worker(1, 2)), &datagram), Err(Rejection::BadTag));
+    let mut foreign = living_in("secret", Identity::at_founding(8), worker(0, 2));
+    assert_eq!(open(&mut foreign, &datagram), Err(Rejection::BadTag));
+}
+
+#[test]
+fn a_new_life_is_heard_by_any_life_though_its_counter_begins_again() {
+    let mut receiver = living(switch(0, 1));
+    for life in [2, 3] {
+        let mut sender = living(worker(0, life));
+        for to in [switch(0, 1), switch(0, 0)] {
+            assert!(open(&mut receiver, &sealed(&mut sender, to)).is_ok());
+        }
+    }
+}

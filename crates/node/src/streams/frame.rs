@@ -164,7 +164,17 @@ mod tests {
             health_check: true,
             mtu: Some(9000),
         };
-        table.removed_routes = vec![RemovedRoute(u32::MAX, prefix, [0xFE; 6]); MAX_REMOVED_ROUTES];
+        table.removed_routes = vec![
+            RemovedRoute(
+                u32::MAX,
+                prefix,
+                [0xFE; 6],
+                Some(ferry_wire::TenantId(u32::MAX)),
+                Some(address.ip()),
+                Some([0xFE; 6])
+            );
+            MAX_REMOVED_ROUTES
+        ];
         table.announced = vec![route; 1024];
 
         // The lists of ports and voters, and the message around the table.

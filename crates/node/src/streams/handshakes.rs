@@ -20,13 +20,12 @@ use tracing::{debug, error, warn};
 use super::Failure;
 use super::connection::{Connection, max_segment_bytes};
 use super::frame::Hello;
+use super::late_answers::LateAnswers;
 use crate::counters::Tally;
 use crate::keys::{Contents, Keys, Role};
 use crate::sys::descriptors::{self, Ticket};
 
 const TIME_LIMIT: Duration = Duration::from_secs(3);
-/// A dial that has no answer by then is made afresh, since TCP would wait a second to try again.
-const ANSWER_LIMIT: Duration = Duration::from_millis(400);
 /// Leases wait on a connection to a coordinator. So it is given up sooner than others: after four
 /// tries and 0.9 s, before TCP's next wait of as long again.
 const COORDINATOR_UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(500);
@@ -90,6 +89,7 @@ impl Handshakes {
             tally: tally.clone(),
             postponed: Vec::new(),
             pending: BTreeMap::new(),
+            late_answers: LateAnswers::default(),
             last_token: NO_HANDSHAKE,
             quiet_until: Instant::now(),
         };
@@ -136,6 +136,7 @@ struct Doorman {
     tally: Arc<Mutex<Tally>>,
     postponed: Vec<Dial>,
     pending: BTreeMap<Token, Handshake>,
+    late_answers: LateAnswers,
     last_token: Token,
     quiet_until: Instant,
 }
@@ -164,6 +165,7 @@ impl Doorman {
                 // A rescale begins with many handshakes. A thread that polls on this core gets no time until this gives way.
                 thread::yield_now();
             }
+            self.late_answers.poll(Instant::now());
             if self.start_dials() == TryRecvError::Disconnected {
                 return;
             }
@@ -174,7 +176,13 @@ impl Doorman {
 
     fn until_next_timer(&self) -> Option<Duration> {
         let deadlines = self.pending.values().map(|pending| pending.answer_by.unwrap_or(pending.deadline));
-        let next = self.postponed.iter().map(|dial| dial.not_before).chain(deadlines).min()?;
+        let next = self
+            .postponed
+            .iter()
+            .map(|dial| dial.not_before)
+            .chain(deadlines)
+            .chain(self.late_answers.due_at())
+            .min()?;
         Some(next.saturating_duration_since(Instant::now()))
     }
 
@@ -274,7 +282,8 @@ impl Doorman {
         self.last_token.0 += 1;
         connection.register(self.poll.registry(), self.last_token)?;
         let now = Instant::now();
-        let (deadline, answer_by) = (now + TIME_LIMIT, dialed.map(|_| now + ANSWER_LIMIT));
+        let (deadline, answer_by) =
+            (now + TIME_LIMIT, dialed.map(|_| now + self.late_answers.take_limit(address)));
         self.pending.insert(
             self.last_token,
             Handshake { connection, address, dialed, deadline, answer_by, _ticket: ticket },
@@ -308,6 +317,9 @@ impl Doorman {
             Err(failure) => {
                 // Sends TLS's alert, which tells the peer why.
                 connection.flush().ok();
+                if matches!(failure, Failure::Timeout) && connection.socket.peer_addr().is_err() {
+                    self.late_answers.watch(Instant::now(), connection.socket);
+                }
                 self.fail(Some(address), dialed, failure);
             }
         }

@@ -2,13 +2,17 @@
 //!
 //! The kernel keeps few datagrams that wait for ARP or neighbour discovery, and drops the rest without telling anybody. Those
 //! that it keeps are sent by the core that gets the answer, so later ones can overtake them. So a socket whose neighbour is in
-//! doubt gives the kernel one datagram, and no more until that one has left.
+//! doubt gives the kernel one datagram, and asks to be told when that reaches the device's queue. If the link address is known,
+//! that happens before the call returns, however long the queue is. Otherwise the rest wait until it has left.
 
 use std::io::{self, Read};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::{iter, mem};
 
 use nix::sys::socket::{NetlinkAddr, bind};
-use socket2::{Socket, Type};
+use socket2::{SockRef, Socket, Type};
+
+use super::send_queue;
 
 /// Where a notice has its `nlmsg_type`, `ndm_family` and `ndm_state`. See rtnetlink(7).
 const TYPE_AT: usize = 4;
@@ -46,38 +50,81 @@ fn tells_of_loss(notice: &[u8; STATE_AT + 2]) -> bool {
         && (kind == libc::RTM_DELNEIGH || state & libc::NUD_FAILED != 0)
 }
 
+/// What the kernel tells of one socket's datagrams.
+pub trait Progress {
+    /// Whether each has left the host or been discarded.
+    fn is_drained(&self) -> bool;
+
+    /// Whether one that asked for a timestamp has reached a device's queue since the last call.
+    fn take_timestamps(&self) -> bool;
+}
+
+impl Progress for BorrowedFd<'_> {
+    fn is_drained(&self) -> bool {
+        send_queue::queued_bytes(*self) == 0
+    }
+
+    fn take_timestamps(&self) -> bool {
+        iter::from_fn(|| SockRef::from(self).recv_with_flags(&mut [], libc::MSG_ERRQUEUE).ok()).count() > 0
+    }
+}
+
+/// What came of the call that sends one datagram.
+pub enum Sent {
+    Taken,
+    /// It is to be offered again.
+    Refused,
+    /// It has been counted as an error.
+    Failed,
+}
+
 /// What is known of a path's neighbour entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Neighbour {
     Unknown,
-    /// The kernel has one datagram at most, and that shows whether the address is known.
-    Tried,
+    /// One datagram waits in the kernel for the link address. The kernel may give up and discard it, so the sender
+    /// keeps it too, as the first that it offers.
+    Awaited {
+        is_kept: bool,
+    },
     Known,
 }
 
 impl Neighbour {
-    /// How many datagrams the kernel may be given now. `is_drained` is asked only while there is doubt.
-    pub fn allowance(&mut self, is_drained: impl FnOnce() -> bool) -> usize {
-        if *self != Self::Known && !is_drained() {
-            return 0;
+    /// Deals with the first datagram on offer, while the address is not known. `send` must ask for a timestamp.
+    /// False if the sender must keep that datagram, and all behind it.
+    pub fn try_first(&mut self, socket: &impl Progress, send: impl FnOnce() -> Sent) -> bool {
+        if self.is_awaited() && !socket.is_drained() {
+            return false;
         }
-        if *self == Self::Unknown {
-            return 1;
+        let was = mem::replace(self, Self::Unknown);
+        if socket.take_timestamps() && was == (Self::Awaited { is_kept: true }) {
+            return true;
         }
-        *self = Self::Known;
-        usize::MAX
+        match send() {
+            Sent::Refused => false,
+            Sent::Failed => true,
+            Sent::Taken => {
+                *self = if socket.take_timestamps() { Self::Known } else { Self::Awaited { is_kept: true } };
+                *self == Self::Known
+            }
+        }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    pub fn doubt(&mut self) {
+        if *self == Self::Known {
+            *self = Self::Unknown;
+        }
+    }
 
-    #[test]
-    fn one_datagram_goes_into_an_empty_socket_and_the_rest_when_it_has_left() {
-        let allowances = |mut neighbour: Neighbour| [false, true].map(|is| neighbour.allowance(|| is));
-        assert_eq!(allowances(Neighbour::Unknown), [0, 1]);
-        assert_eq!(allowances(Neighbour::Tried), [0, usize::MAX]);
-        assert_eq!(allowances(Neighbour::Known), [usize::MAX; 2]);
+    /// The sender has dropped the first datagram that it was keeping.
+    pub fn forget_first(&mut self) {
+        if let Self::Awaited { is_kept } = self {
+            *is_kept = false;
+        }
+    }
+
+    pub fn is_awaited(self) -> bool {
+        matches!(self, Self::Awaited { .. })
     }
 }

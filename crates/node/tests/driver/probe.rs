@@ -52,6 +52,7 @@ pub fn life(node: NodeId, incarnation: u32) -> Peer {
 }
 
 #[derive(Debug, PartialEq)]
+#[allow(clippy::large_enum_variant, reason = "a test keeps only a few")]
 pub enum Heard {
     Message(NodeId, Message),
     Datagram(Peer, Vec<u8>),

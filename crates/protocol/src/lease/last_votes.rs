@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferry_wire::roster::SwitchSet;
 use ferry_wire::table::Version;
-use ferry_wire::{Owner, Time};
+use ferry_wire::{Epoch, Owner, Time};
 
 use crate::timing::Timing;
 
@@ -42,6 +42,8 @@ pub struct Asked {
     pub is_unled: bool,
     /// Its lease has lapsed, and this switch's answers have stopped reaching it.
     pub is_deaf: bool,
+    /// The epoch of its latest inheritance.
+    pub inherited: Epoch,
     /// The latest set of voters that it knows of.
     pub voters: Version,
     /// The switches that it knows to be ready.

@@ -5,8 +5,9 @@
 use ferry_wire::message::{Message, Report};
 use ferry_wire::table::Applicant;
 use ferry_wire::witness::{Memory, PositionFile, Store, Stored, Token};
-use ferry_wire::{CoordinatorId, Identity, NodeId};
+use ferry_wire::{CoordinatorId, Identity, NodeId, Time};
 
+use crate::timing::Timing;
 use crate::{Outbox, Save};
 
 #[derive(Default)]
@@ -21,6 +22,10 @@ pub struct Witness {
     to_answer: Vec<Asker>,
     /// and the one to answer once the disk has caught up.
     awaits_disk: Option<Asker>,
+    /// Since when a test of its disk has been under way,
+    probing_since: Option<Time>,
+    /// and when the last one ended.
+    probed_at: Time,
 }
 
 type Asker = (CoordinatorId, Identity, Token);
@@ -50,6 +55,24 @@ impl Witness {
     pub fn handle_saved(&mut self) {
         self.synced = self.writing.take().or(self.synced);
         self.to_answer.extend(self.awaits_disk.take_if(|_| self.accepted == self.synced));
+    }
+
+    /// Writes the position again from time to time. A fence cannot be taken back, so the leader must know beforehand whether
+    /// it could be stored.
+    pub fn probe(&mut self, now: Time, timing: &Timing, is_witness: impl FnOnce() -> bool, out: &mut Outbox) {
+        if self.probing_since.is_none() && now - self.probed_at >= timing.silence() {
+            let file = self.writing.or(self.synced).filter(|_| is_witness());
+            (self.probing_since, self.probed_at) = (file.map(|_| now), now);
+            out.saves.extend(file.map(Save::Probe));
+        }
+    }
+
+    pub fn handle_probed(&mut self, now: Time) {
+        (self.probing_since, self.probed_at) = (None, now);
+    }
+
+    pub fn is_disk_stalled(&self, now: Time, timing: &Timing) -> bool {
+        self.probing_since.is_some_and(|since| now - since >= timing.lease_round())
     }
 
     pub fn poll(&mut self, applicant: &Applicant, out: &mut Outbox) {

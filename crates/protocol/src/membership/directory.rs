@@ -74,6 +74,6 @@ impl Directory {
 }
 
 /// Whether the table lists this life, or the one that it was recovered from, or is too old to.
-fn may_run(id: SwitchId, life: Incarnation, table: &RoutingTable) -> bool {
+pub fn may_run(id: SwitchId, life: Incarnation, table: &RoutingTable) -> bool {
     life.listed_in() > table.version || table.switch(id).is_some_and(|it| it.incarnation == life.as_listed())
 }

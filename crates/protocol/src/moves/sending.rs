@@ -79,7 +79,12 @@ impl Sending {
                 flows += u64::from(owned.flows.flows());
             }
         }
-        let offer = Transfer::Offer { of: of.clone(), flows, roster: party.roster.clone() };
+        let offer = Transfer::Offer {
+            of: of.clone(),
+            flows,
+            roster: party.roster.clone(),
+            mtus: party.next_hops.found_mtus.clone(),
+        };
         party.membership.tell_worker(of.destination, of.epoch, offer);
         Self {
             stage: Stage::PreCopying { next: 0 },

@@ -28,6 +28,10 @@ pub struct MtuSearch {
     /// What the host last said.
     host: usize,
     mtu: usize,
+    /// The largest probe that has ever been answered.
+    confirmed: usize,
+    /// Whether a search has lost its first probe, and no probe has been answered since.
+    are_probes_dropped: bool,
     /// None between two searches.
     search: Option<Search>,
     probe: Option<Probe>,
@@ -53,11 +57,34 @@ struct Probe {
 
 impl MtuSearch {
     pub fn new(host: usize) -> Self {
-        Self { host, mtu: host, search: None, probe: None, probe_at: Time::ZERO, search_at: Time::ZERO }
+        Self {
+            host,
+            mtu: host,
+            confirmed: 0,
+            are_probes_dropped: false,
+            search: None,
+            probe: None,
+            probe_at: Time::ZERO,
+            search_at: Time::ZERO,
+        }
     }
 
     pub fn mtu(&self) -> usize {
         self.mtu
+    }
+
+    /// The MTU, if it is less than the host knows of. Where probes are dropped it may be stale, and a worker that
+    /// took it over could never correct it.
+    pub fn found(&self) -> Option<u16> {
+        self.mtu.try_into().ok().filter(|_| self.mtu < self.host && !self.are_probes_dropped)
+    }
+
+    /// Another worker's figure is better than one that no probe has confirmed. If this path is wider, a new search finds that.
+    pub fn note_found_elsewhere(&mut self, bytes: usize) {
+        let bytes = bytes.max(self.confirmed);
+        if bytes < self.mtu {
+            (self.mtu, self.search_at, self.probe) = (bytes, Time::ZERO, None);
+        }
     }
 
     /// A lower figure holds at once. A higher one must be confirmed if it can be, since the host forgets what routers
@@ -93,6 +120,8 @@ impl MtuSearch {
     pub fn note_answer(&mut self, number: u64) {
         let (Some(probe), Some(search)) = (&mut self.probe, &mut self.search) else { return };
         if number == probe.number {
+            self.confirmed = self.confirmed.max(probe.bytes);
+            self.are_probes_dropped = false;
             search.largest_answered = search.largest_answered.max(Some(probe.bytes));
             if search.losses_up_to(probe.bytes) > 0 {
                 search.lost.clear();
@@ -101,6 +130,7 @@ impl MtuSearch {
         } else if probe.control == Some(number) && !probe.is_control_answered {
             probe.is_control_answered = true;
             search.lost.push(probe.bytes);
+            self.are_probes_dropped = search.largest_answered.is_none();
         }
         if let Some(bytes) = search.largest_answered.filter(|&it| it > self.mtu || search.rules_out(self.mtu))
         {
@@ -204,6 +234,30 @@ mod tests {
         let mut search = MtuSearch { mtu: 1500, ..MtuSearch::new(9000) };
         search.note_host(9000, true);
         assert_eq!(search.mtu(), 1500);
+    }
+
+    #[test]
+    fn another_workers_figure_does_not_lower_a_size_that_has_been_confirmed() {
+        let mut search = MtuSearch::new(1500);
+        for (second, bytes) in [(0, 1280), (1, 1500)] {
+            let probe = search.note_echo(Time::ZERO + Duration::from_secs(second), second, false);
+            assert_eq!(probe, Some(bytes));
+            search.note_answer(second);
+        }
+        search.note_found_elsewhere(1400);
+        assert_eq!(search.mtu(), 1500);
+    }
+
+    #[test]
+    fn a_figure_is_not_passed_on_while_all_probes_are_dropped() {
+        let mut search = MtuSearch::new(1400);
+        assert_eq!([0, 1].map(|number| search.note_echo(Time::ZERO, number, false)), [Some(1280), None]);
+        search.note_answer(1);
+        search.note_host(9000, false);
+        assert_eq!(search.found(), None);
+        search.note_echo(Time::ZERO + Duration::from_secs(1), 2, false);
+        search.note_answer(2);
+        assert_eq!(search.found(), Some(1400));
     }
 
     #[test]

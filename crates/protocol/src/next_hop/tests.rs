@@ -171,3 +171,19 @@ fn a_worker_that_is_cut_off_keeps_its_flows_with_their_next_hops() {
         assert_eq!(datagrams(&mut egress, &[]), before, "flows have left a healthy next hop");
     }
 }
+
+/// Two networks have a router each behind the same next hops, and that of one is dead at the first.
+// Known issue: journal/bugs/shared-check.md
+#[test]
+#[should_panic(expected = "another network's router decides")]
+fn each_network_goes_by_its_own_routers_answers() {
+    let routes = format!("{}\n{}", checked_route().replace("outside", "backends"), checked_route());
+    let outside = config(&routes).edge.vni(Side::Outside);
+    let avoids_the_first = [false, true].map(|is_outside_dead| {
+        let mut egress = egress(&routes, 1400);
+        let is_outside = |datagram: &[u8]| edge::packets(datagram).next().unwrap().unwrap().0 == outside;
+        ping(&mut egress, 0..3, |via, datagram| via != hop(1) || is_outside(datagram) != is_outside_dead);
+        datagrams(&mut egress, &[]).iter().all(|&(via, _)| via != hop(1))
+    });
+    assert_eq!(avoids_the_first, [false, true], "another network's router decides");
+}

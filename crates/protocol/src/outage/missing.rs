@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_wire::{Owner, Time};
+use ferry_wire::{InstanceId, Owner, Time};
 
 use super::{Census, GRACE_LEASES, LONGEST_HOLD_LEASES, Sighting};
 use crate::timing::Timing;
@@ -15,6 +15,11 @@ use crate::timing::Timing;
 pub struct Missing {
     /// How much of the longest hold each has left.
     workers: BTreeMap<Owner, Duration>,
+    /// While an outage lasts, the instances as it began, each with whether it served. Spares that join or are filled
+    /// meanwhile do not show that the network is back.
+    at_first: BTreeMap<InstanceId, bool>,
+    /// When each instance was last seen with no slot.
+    idle_at: BTreeMap<InstanceId, Time>,
     /// Never, while the outage lasts.
     grace_ends_at: Time,
     reviewed_at: Option<Time>,
@@ -25,7 +30,20 @@ impl Missing {
     pub fn review(&mut self, now: Time, workers: &[Sighting], timing: &Timing) {
         let elapsed = self.reviewed_at.replace(now).map_or(Duration::ZERO, |at| now - at);
         let census = Census::new(workers.iter().copied());
-        let is_outage = census.shows_outage();
+        self.idle_at.retain(|_, &mut at| now - at < timing.lease);
+        self.idle_at.extend(census.0.iter().filter(|(_, it)| !it.serves).map(|(&id, _)| (id, now)));
+        let shows_outage = |instances: &BTreeMap<InstanceId, bool>| {
+            let counted = |it: &Sighting| {
+                Some(Sighting { has_slots: *instances.get(&it.worker.worker.instance())?, ..*it })
+            };
+            Census::new(workers.iter().filter_map(counted)).shows_outage()
+        };
+        // An outage takes over a second to show, and a spare may have been filled since it began.
+        let a_lease_ago = census.0.keys().map(|&id| (id, !self.idle_at.contains_key(&id))).collect();
+        let at_present = census.0.iter().map(|(&id, it)| (id, it.serves)).collect();
+        let views = [std::mem::take(&mut self.at_first), a_lease_ago, at_present];
+        self.at_first = views.into_iter().find(shows_outage).unwrap_or_default();
+        let is_outage = !self.at_first.is_empty();
         // While nobody is heard, nobody could inherit, so there is nothing to gain by giving up.
         let spent = if census.hears_any() { elapsed } else { Duration::ZERO };
 
@@ -83,12 +101,16 @@ mod tests {
         assert_eq!(awaited_after(&[("SSSS", 600), ("sSSS", 30)]), [0; 0]);
     }
 
-    // Known issue: journal/bugs/diluted-outage.md
     #[test]
-    #[should_panic(expected = "the wait has ended")]
     fn filling_a_spare_does_not_end_the_wait_for_an_outage() {
         assert_eq!(awaited_after(&[("SSSssi", 24)]), [0, 1, 2]);
         assert_eq!(awaited_after(&[("SSSssi", 4), ("SSSsss", 20)]), [0, 1, 2], "the wait has ended");
+    }
+
+    #[test]
+    fn nor_does_one_that_is_filled_before_the_outage_shows() {
+        assert_eq!(awaited_after(&[("sssssi", 4), ("SSSsss", 20)]), [0, 1, 2]);
+        assert_eq!(awaited_after(&[("sssssi", 4), ("ssssss", 3), ("SSSsss", 1)]), [0; 0]);
     }
 
     #[test]

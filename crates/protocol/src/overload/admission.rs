@@ -36,6 +36,8 @@ const FIRST_DEADLINE: Duration = Duration::from_millis(120);
 const FIRST_DEADLINE_FALLS_BY: u32 = 16;
 /// Packets are shed only this soon after an acknowledgement. Any later, the worker that sent it may have died.
 const SHED_WITHIN: Duration = Duration::from_millis(15);
+/// A worker that has said for this long that it has time to spare has rested, and not only missed a turn.
+const RESTED_AFTER: Duration = Duration::from_millis(20);
 /// How much grace runs out in a second. Once packets are being shed, the backlog has failed to shrink, and is an overload.
 const GRACE_RUNS_OUT: f32 = 0.15;
 const GRACE_RUNS_OUT_IN_OVERLOAD: f32 = 8.0;
@@ -45,6 +47,9 @@ const SURPLUS_LASTS: Duration = Duration::from_millis(200);
 const FIRST_WINDOWS: u32 = 768;
 /// The room for a burst, in windows.
 const BURST_WINDOWS: u32 = (BURST.as_millis() / BUDGET.as_millis()) as u32;
+/// A link that is handed an overloaded worker's packets has no room for bursts for this long. More of that worker's slots are
+/// likely to follow, and their packets have no time left to wait behind a burst.
+const NO_BURST_FOR: Duration = Duration::from_millis(250);
 /// See [`Admission::round_trip_s`].
 const LONGEST_ROUND_TRIP_S: f32 = 0.5;
 const EXPIRE_HELD_EVERY: Duration = Duration::from_millis(2);
@@ -60,10 +65,13 @@ pub struct Admission {
     /// The window as it was granted, and how far a packet that has only just arrived may exceed that.
     granted: u32,
     burst: u32,
+    no_burst_until: Time,
     held_counted_at: Time,
     /// When the worker last acknowledged something, and how busy it then was.
     heard_at: Time,
     load: Load,
+    /// When it last said that it has no time to spare, or was handed packets that had waited for another.
+    busy_at: Time,
     /// When it last began to say that it is overloaded.
     overloaded_since: Time,
     /// If this is longer than the [`BUDGET`], the window is stretched to cover it. It grows while packets wait for a worker that is idle, as they
@@ -84,6 +92,8 @@ pub struct Backlog {
     pub spared: u32,
     /// Whether packets waited for an idle worker at the last acknowledgement.
     was_starved: bool,
+    /// Whether its link has been short of memory since the queue was last empty.
+    was_short_of_memory: bool,
     /// How many have been shed since when, and the rate before that.
     shed: (u32, Time),
     shed_per_s: u32,
@@ -116,9 +126,11 @@ impl Admission {
             held: 0,
             granted: 0,
             burst: 0,
+            no_burst_until: Time::ZERO,
             held_counted_at: now,
             heard_at: now,
             load: Load::Light,
+            busy_at: now,
             overloaded_since: now,
             round_trip_s: 0.0,
             credit: Credit::default(),
@@ -211,6 +223,7 @@ impl Admission {
     /// Puts a packet at the end of the queue.
     pub fn push(&mut self, it: Waiting) {
         let backlog = self.backlog.get_or_insert_default();
+        backlog.was_short_of_memory &= self.waiting_bytes > 0;
         // A switch that has stood still has a backlog too.
         if it.unread_for >= STALL {
             self.credit.grace = self.credit.grace.max(grace_for(it.unread_for));
@@ -245,6 +258,9 @@ impl Admission {
     ) -> bool {
         let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
         let mut is_spared = false;
+        // Deadlines that fell and rose with each shedding would cut off the front of the queue, whoever had sent it.
+        backlog.was_short_of_memory |= is_short_of_memory;
+        let is_short_of_memory = backlog.was_short_of_memory;
         let is_short = is_short_of_memory || self.load == Load::Draining;
         // Nothing is shed or spared for a worker that is silent.
         if now >= self.heard_at + STALL {
@@ -291,9 +307,14 @@ impl Admission {
             self.overloaded_since = now;
         }
         (self.window, self.load) = (window, load);
+        if self.is_behind() {
+            self.busy_at = now;
+        }
         self.granted = window;
         self.burst = match load {
-            Load::Light if self.waiting_bytes == 0 => window.saturating_mul(BURST_WINDOWS),
+            Load::Light if self.waiting_bytes == 0 && now >= self.no_burst_until => {
+                window.saturating_mul(BURST_WINDOWS)
+            }
             // Links that have a queue are granted large windows in turn, and bursts of that size would add up.
             Load::Light | Load::Behind => window.saturating_mul(BURST_WINDOWS).min(self.burst),
             Load::Overloaded | Load::Draining => 0,
@@ -342,7 +363,8 @@ impl Admission {
         self.round_trip_s = (self.round_trip_s + change_s).clamp(0.0, LONGEST_ROUND_TRIP_S);
         self.window = self.stretched_window();
         // Packets have waited this long for a worker with time to spare, so an earlier overload is no reason to shed them.
-        if is_starved && was_starved && self.round_trip_s > BUDGET.as_secs_f32() {
+        let has_rested = now - self.busy_at > RESTED_AFTER;
+        if has_rested || is_starved && was_starved && self.round_trip_s > BUDGET.as_secs_f32() {
             self.credit.overloaded_at = Time::ZERO;
         }
         let has_shed = self.backlog.as_ref().and_then(|it| it.shed_at).is_some_and(|at| last - at < STALL);
@@ -373,6 +395,10 @@ impl Admission {
             // A long one is sure to be a stall, and stops the clock altogether.
             let lost = silence + silence.saturating_sub(STALL * 2).min(DEADLINE);
             self.credit.grace = self.credit.grace.max(grace_for(lost.min(now - oldest)));
+            // An overload before the stall is no reason to shed, here or on a link that the packets move to.
+            if self.credit.overloaded_at < now {
+                self.credit.overloaded_at = Time::ZERO;
+            }
         }
     }
 
@@ -398,10 +424,13 @@ impl Admission {
             // Nothing was waiting for this worker, so it has not been silent. What it last said may be of any age.
             (self.credit.overloaded_at, self.heard_at, self.load) = (credit.overloaded_at, now, Load::Light);
         }
+        if now < credit.overloaded_at + STALL {
+            (self.burst, self.no_burst_until) = (0, now + NO_BURST_FOR);
+        }
         self.credit.grace = self.credit.grace.max(credit.grace);
         self.credit.overloaded_at = self.credit.overloaded_at.max(credit.overloaded_at);
         backlog.queue.merge(packets);
-        self.waiting_bytes = backlog.queue.bytes();
+        (self.waiting_bytes, self.busy_at) = (backlog.queue.bytes(), now);
     }
 
     /// What to tell the worker, if so many packets are `outstanding`, and the `oldest` of those arrived then.
@@ -514,6 +543,43 @@ mod tests {
     #[test]
     fn but_none_passes_after_its_own_deadline() {
         assert_eq!(spared_and_shed(Duration::from_millis(290), Duration::ZERO), (0, [4950, 50]));
+    }
+
+    #[test]
+    fn an_overload_before_a_rest_is_no_reason_to_shed() {
+        let shed_after_a_rest_of = |rest_ms: u64| {
+            let mut admission = Admission::new(Time::ZERO, 3);
+            admission.push(Waiting {
+                arrived_at: Time::ZERO,
+                unread_for: Duration::ZERO,
+                slot: SlotId(0),
+                sender: Sender { source: 0, target: 0 },
+                side: Side::Outside.into(),
+                packet: &[0],
+            });
+            for at_ms in (5..=250).step_by(5) {
+                let load = match at_ms {
+                    ..=110 => Load::Overloaded,
+                    _ if at_ms <= 110 + rest_ms => Load::Light,
+                    _ => Load::Behind,
+                };
+                let now = Time::ZERO + Duration::from_millis(at_ms);
+                let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
+                admission.handle_admit(now, Some(Admit { window: 60, load }), 500, Some(lag));
+                admission.shed(now, false, |_, _| {});
+            }
+            admission.waiting_packets() == 0
+        };
+        assert_eq!([10, 25].map(shed_after_a_rest_of), [true, false]);
+    }
+
+    #[test]
+    fn packets_that_leave_a_silent_worker_take_no_overload_with_them() {
+        let (mut admission, heard_at) = (Admission::new(Time::ZERO, 3), Time::ZERO + BUDGET);
+        let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
+        admission.handle_admit(heard_at, Some(Admit { window: 60, load: Load::Overloaded }), 500, Some(lag));
+        let after = |silence| admission.give_up(heard_at + silence, Time::ZERO, |_| true).overloaded_at;
+        assert_eq!([BUDGET, STALL * 5].map(after), [heard_at, Time::ZERO]);
     }
 
     #[test]

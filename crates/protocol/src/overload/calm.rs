@@ -7,7 +7,8 @@ use ferry_wire::Time;
 /// How long the queues beyond this worker are given to empty after a backlog.
 const CALM_AFTER: Duration = Duration::from_millis(100);
 /// Longer than any one backlog is spread over. If one follows another, moving slots away may be the only cure.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+/// Switches that keep stalling may report workers as silent after a second, and the leader then stops the move.
+const LONGEST_WAIT: Duration = Duration::from_millis(600);
 
 #[derive(Default)]
 pub struct Calm {

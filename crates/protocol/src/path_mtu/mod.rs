@@ -62,24 +62,40 @@ struct Path {
 }
 
 impl Fabric {
-    /// Keeps a path to each worker in the table but `me`.
+    /// Keeps a path to each worker in the table but `me`, and to any that was [added](Self::add) and is too new for it.
     pub fn follow(&mut self, now: Time, me: NodeId, table: &RoutingTable) {
         self.configured_mtu = table.config.mtu;
-        let round_gap = Timing::new(table).ack_delay;
-        self.paths.retain(|_, path| table.member(path.to.0).is_some());
+        self.paths.retain(|_, path| path.to.0.owner().is_some_and(|it| !table.has_fenced(it)));
+        self.paths.values_mut().for_each(|path| path.discovery.configure(now, table.config.mtu));
         for (owner, member) in table.workers().filter(|(owner, _)| NodeId::Worker(owner.worker) != me) {
-            let path = self.paths.entry(owner.worker).or_insert_with(|| Path {
-                to: (owner.into(), member.applicant.address),
-                discovery: Discovery::new(now, table.config.mtu, stagger(me, owner)),
-                announced: None,
-            });
-            path.discovery.configure(now, table.config.mtu);
-            path.discovery.gap = round_gap + round_gap / 256 * stagger(me, owner).into();
+            self.add(now, me, (owner, member.applicant.address), table);
         }
         if let NodeId::Switch(me) = me {
             self.relays.follow(me, table);
         }
         self.due = now;
+    }
+
+    /// Searches the path to this life of a worker, unless it already does so for that or a later one.
+    pub fn add(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        (owner, address): (Owner, SocketAddr),
+        table: &RoutingTable,
+    ) {
+        let new = || Path {
+            to: (owner.into(), address),
+            discovery: Discovery::new(now, table.config.mtu, stagger(me, owner)),
+            announced: None,
+        };
+        let path = self.paths.entry(owner.worker).or_insert_with(new);
+        if path.to.0.incarnation < owner.incarnation {
+            *path = new();
+        }
+        let round_gap = Timing::new(table).ack_delay;
+        path.discovery.gap = round_gap + round_gap / 256 * stagger(me, owner).into();
+        self.due = self.due.min(path.discovery.due);
     }
 
     /// Gives back the payload if it is for the layer above, or the one that it is the last piece of.

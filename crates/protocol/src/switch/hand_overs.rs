@@ -5,17 +5,21 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
+use std::time::Duration;
 
 use ferry_flows::Policy;
 use ferry_wire::removal::hand_over::HandOver;
 use ferry_wire::removal::removed_routes::RemovedRoutes;
 use ferry_wire::table::{RoutingTable, Version};
-use ferry_wire::{Network, Owner};
+use ferry_wire::{Network, Owner, Time};
 
 #[derive(Default)]
 pub struct HandOvers {
+    has_table: bool,
     /// Those that the table lists, oldest first.
     listed: Vec<(Version, HandOver)>,
+    /// For each that this life has seen come, the version of the one before, and when it came. Oldest first.
+    arrivals: Vec<(Version, Time)>,
     /// Those that have asked for a lease. No other processes this switch's packets, since none has read its clock.
     workers: BTreeMap<Owner, Worker>,
     /// The oldest of their tables, if that lacks a hand-over.
@@ -34,14 +38,24 @@ struct Worker {
 }
 
 impl HandOvers {
-    pub fn follow(&mut self, table: &RoutingTable) {
+    pub fn follow(&mut self, now: Time, table: &RoutingTable) {
         let before = self.latest();
         let listed = table.removals.iter().filter_map(|(version, it)| Some((*version, HandOver::of(it)?)));
         self.listed = listed.collect();
-        self.removed_routes = RemovedRoutes::new(&table.removed_routes);
+        self.removed_routes = RemovedRoutes::new(&table.removed_routes, &table.config.edge);
+        if self.latest() > before && self.has_table {
+            self.arrivals.push((before, now));
+        }
+        self.has_table = true;
         self.has_news |= self.latest() > before && !self.workers.is_empty();
         self.workers.retain(|&worker, _| !table.has_fenced(worker));
         self.find_oldest_table();
+    }
+
+    /// See [`RenewalTrailer`](ferry_wire::datagram::RenewalTrailer). The oldest packet that the switch keeps has `waited` so long.
+    pub fn former_table(&mut self, now: Time, waited: Duration) -> Option<(Version, Duration)> {
+        self.arrivals.retain(|&(_, at)| now - at <= waited);
+        Some((self.arrivals.first()?.0, now - self.arrivals.last()?.1))
     }
 
     fn latest(&self) -> Version {

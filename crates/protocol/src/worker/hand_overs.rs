@@ -4,14 +4,15 @@
 //! A named tenant's packet has that tenant's number in its label, and no number is used twice. But the hosts of `edge.routes`
 //! are one network whoever holds them, and a client's packet says nothing of whose its VIP was. So the worker drops:
 //!
-//! - a packet that reached its switch before both that switch and this worker had the change;
+//! - a packet that reached its switch before both that switch and this worker had the change. Of a change that is
+//!   older than this worker, only the switch can tell;
 //! - every packet of the range or VIP, once any switch has told it of a change that its own table lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferry_flows::Policy;
-use ferry_wire::datagram::Origin;
+use ferry_wire::datagram::{Origin, RenewalTrailer};
 use ferry_wire::packet::ip;
 use ferry_wire::removal::hand_over::{HandOver, Missed};
 use ferry_wire::table::Version;
@@ -20,6 +21,7 @@ use ferry_wire::{Incarnation, Network, SwitchId, Time};
 
 use super::{Life, State};
 use crate::holders::{CHANGED_HANDS, Holders, service_of};
+use crate::link::sender::before;
 
 /// Beyond this many of a switch's former tables, the oldest two count as one.
 const MOST_FORMER_TABLES: usize = 64;
@@ -138,7 +140,9 @@ impl Life<'_> {
         let State { hand_overs, egress, lease, directory, .. } = &mut *self.state;
         let (HandOvers { holders, latest, switches, unsettled, missed, ask_again_at }, table) =
             (hand_overs, self.membership.table());
-        holders.follow(self.now, table, &Tenants::default());
+        // What its first table lists may have changed hands long ago.
+        let heard_at = if holders.has_table() { self.now } else { Time::ZERO };
+        holders.follow(heard_at, table, &Tenants::default());
         missed.catch_up(table.version);
         let is_unnamed =
             |it| matches!(it, HandOver::Hosts { network, .. } if Network(network).named_tenant().is_none());
@@ -185,14 +189,15 @@ impl Life<'_> {
         &mut self,
         (id, life): (SwitchId, Incarnation),
         version: Version,
-        missed: Vec<(Version, HandOver)>,
+        RenewalTrailer { missed, former_table, .. }: RenewalTrailer,
         earliest: Time,
     ) {
         let State { hand_overs, lease, .. } = &mut *self.state;
         for (made_in, hand_over) in missed.into_iter().filter(|it| it.0 > self.membership.version()) {
             hand_overs.note_missed(made_in, hand_over);
         }
-        let new = || Switch { life, earliest, version, former: Vec::new() };
+        let former = former_table.map(|(version, ago)| (version, before(self.now, ago)));
+        let new = || Switch { life, earliest, version, former: Vec::from_iter(former) };
         let switch = hand_overs.switches.entry(id).or_insert_with(new);
         if life < switch.life {
             return;

@@ -99,7 +99,7 @@ impl Life<'_> {
         }
         if (now >= housekeeping.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
             housekeeping.measure_at = now + LOAD_WINDOW;
-            let loads = slots.measure(now, self.counts.packet_cost.measure(now), overload.take_demand());
+            let loads = slots.measure(now, self.counts.packet_cost.measure(now), overload.take_demand(), cx);
             self.membership.tell_coordinators(News::Load(loads));
         }
         if let Some(asked_at) = housekeeping.census.take() {

@@ -42,9 +42,9 @@ impl Life<'_> {
             {
                 Sight::NotHere
             }
-            Query::Walk { slot, from, purpose } => state
+            Query::Walk { slot, from, purpose, only } => state
                 .slots
-                .change(slot, |flows| flows.walk(from, purpose, &mut state.cx))
+                .change(slot, |flows| flows.walk_among(from, purpose, only.as_deref(), &mut state.cx))
                 .map_or(Sight::NotHere, Sight::Walked),
         };
         let answer = Answer { incarnation: state.me.incarnation, version: self.membership.version(), sight };

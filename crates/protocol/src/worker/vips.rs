@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use ferry_wire::config::{BackendId, CheckOrder, CheckResult, VipNews};
+use ferry_wire::config::{BackendId, CheckOrder, CheckResult, FormerPort, VipNews};
 use ferry_wire::message::News;
 use ferry_wire::packet::{Protocol, ip, tcp};
 use ferry_wire::table::{Placement, RoutingTable, Version};
@@ -21,6 +21,8 @@ use super::{Life, State};
 const CHECKS_PER_STEP: usize = 16;
 const STEP_EVERY: Duration = Duration::from_micros(250);
 const COUNTS_EVERY: Duration = Duration::from_secs(2);
+/// The leader waits ten times as long for word of a removed backend's stream.
+const STREAMS_EVERY: Duration = Duration::from_secs(FormerPort::CLIENT_IS_KEPT.as_secs() / 4);
 
 /// A check's network, its backend's end, and its own.
 type Ends = (Network, SocketAddr, SocketAddr);
@@ -39,6 +41,7 @@ pub struct VipWatch {
     step_at: Time,
     results_at: Time,
     counts_at: Time,
+    streams_at: Option<Time>,
     /// The table under which the held ports were last reported.
     ports_reported_in: Version,
     /// The backends that are checked in each network, at each port, and from each address.
@@ -141,6 +144,11 @@ impl Life<'_> {
             vips.results.extend(answered.map(|backend| (backend, CheckResult::AnsweredAfterMove)));
             vips.results_at = now + self.membership.table().config.timing.health_interval / 4;
             self.membership.tell_leader(News::Vips(VipNews::Checked(std::mem::take(&mut vips.results))));
+        }
+        if !cx.streaming_ports.is_empty() && now >= *vips.streams_at.get_or_insert(now + STREAMS_EVERY) {
+            vips.streams_at = None;
+            let ports = Vec::from_iter(std::mem::take(&mut cx.streaming_ports));
+            self.membership.tell_leader(News::Vips(VipNews::Streaming(ports)));
         }
         if now >= vips.counts_at {
             vips.counts_at = now + COUNTS_EVERY;

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 
-use ferry_protocol::ClusterState;
+use ferry_protocol::{ClusterState, Coordinator};
 use ferry_wire::api::{ChangeTerms, Killed, Request, Response};
 use ferry_wire::config::{Patch, Vip, VipEdit, VipProtocol};
-use ferry_wire::log::Record;
+use ferry_wire::log::{self, Record, Reply};
 use ferry_wire::removal::Removal;
 use ferry_wire::tenant::TenantEdit;
 
+use crate::gateways::with_gateways;
 use crate::tier::*;
 use crate::upkeep::Bench;
 
@@ -149,8 +150,7 @@ fn the_key_of_a_kill_recalls_whether_it_was_complete() {
         };
         assert_eq!(bench.ask(kill(None)), Response::Killed(None));
         bench.ask(kill(Some(Killed { flows: 5, is_complete })));
-        let flows = if format == 7 { 0 } else { 5 };
-        assert_eq!(bench.ask(kill(None)), Response::Killed(Some(Killed { flows, is_complete })));
+        assert_eq!(bench.ask(kill(None)), Response::Killed(Some(Killed { flows: 5, is_complete })));
     }
 }
 
@@ -206,14 +206,163 @@ fn a_tenants_new_next_hop_is_not_used_until_every_switch_admits_it() {
     assert_eq!(in_force(&bench), "127.0.0.9 []");
 }
 
-// Known issue: journal/bugs/drain-ends-early.md
 #[test]
-#[should_panic(expected = "a drain of half an hour ended at once")]
 fn a_drain_does_not_end_early_under_a_leader_that_started_with_a_fast_clock() {
-    let draining = "'10.0.0.2:80', state = 'draining', drain_until = '1970-01-01T00:30:00Z'";
-    // It is midnight, and nothing tells the coordinator that its host's clock has been set right.
-    let mut bench =
-        Bench::with_wall_clock(Tier::new(&SETTINGS.replace("'10.0.0.2:80'", draining)), 3_600_000_000);
+    let mut bench = Bench::with_wall_clock(Tier::new(SETTINGS), 3_600_000_000);
+    // Its host's clock is set right, to midnight.
+    bench.coordinator.handle_wall_clock(bench.tier.now, 0);
+    let patch = toml::from_str("state = 'draining'\ndrain_until = '1970-01-01T00:30:00Z'").unwrap();
+    assert!(!is_refusal(&bench.ask(edit(VipEdit::PatchBackends(vec![backend(2)], patch), &[], "drain"))));
     (0..5).for_each(|_| bench.commit());
     assert!(!bench.has_ended(2), "a drain of half an hour ended at once");
+}
+
+#[test]
+fn the_removal_of_a_vip_does_not_make_the_table_forget_one_that_a_node_lacks() {
+    // It adds one for each backend, and one for the VIP.
+    for (listed, is_refused) in [(4093, false), (4094, true)] {
+        let mut tier = Tier::new(SETTINGS);
+        tier.log(Record::Finalized { format: 8 });
+        let earlier = Removal::PublicPort(backend(9));
+        tier.cluster.table.apply(&ferry_wire::table::Change::Removed(vec![earlier; listed]));
+        let mut bench = Bench::new(tier);
+        assert_eq!(is_refusal(&bench.ask(remove(&[], "early"))), is_refused);
+        bench.spread_to(&SWITCHES, &[A, B, C]);
+        assert!(!is_refusal(&bench.ask(remove(&[], "late"))) && bench.has_ended(2));
+    }
+}
+
+#[test]
+fn in_format_7_a_route_cannot_lose_hosts_and_migrate_at_once_since_the_others_flows_would_end_unannounced() {
+    let mut tier = Tier::new("");
+    tier.log(Record::Finalized { format: 7 });
+    tier.cluster.apply(&Record::Configured { config: with_gateways(&[("10.0.0.0/16", 1, 1)], "").into() }, 0);
+    tier.cluster.apply(&Record::Spread, 0);
+    let config = with_gateways(&[("10.0.0.0/16", 3, 1), ("10.0.7.0/24", 2, 2)], "").into();
+    let answer = Bench::new(tier).ask(Request::Configure { config, terms: ChangeTerms::forced(), key: None });
+    assert!(format!("{answer:?}").contains("make that two changes"), "{answer:?}");
+}
+
+#[test]
+fn a_tcp_vip_takes_the_udp_flows_at_its_address_with_it_only_if_they_were_its_own() {
+    let of = |protocol: &str| format!("{SETTINGS}\nprotocol = '{protocol}'\n");
+    let twins = of("tcp") + &of("udp")[SETTINGS.find("[[vips]]").unwrap()..];
+    for (before, were_its_own) in [(twins, false), (of("both"), true), (of("udp"), true)] {
+        for backends in [&[][..], &[backend(2)]] {
+            let mut tier = Tier::new(SETTINGS);
+            tier.log(Record::Finalized { format: 8 });
+            for lines in [&before, &of("tcp")] {
+                tier.log(Record::Configured { config: config(lines).without_tenants().into() });
+            }
+            let mut bench = Bench::new(tier);
+            assert!(!is_refusal(&bench.ask(remove(backends, "remove"))));
+            let [tcp, udp] = [VipProtocol::Tcp, VipProtocol::Udp].map(|one| {
+                bench.cluster().table.removals.iter().any(|&(_, removal)| match removal {
+                    Removal::Vip { protocol, .. } | Removal::Backend { protocol, .. } => {
+                        protocol.union(one) == protocol
+                    }
+                    _ => false,
+                })
+            });
+            assert_eq!([tcp, udp], [true, were_its_own], "{before}");
+        }
+    }
+}
+
+#[test]
+fn a_drain_lasts_its_time_although_the_leaders_clock_is_set_before_it_or_during_it() {
+    const HOUR_US: u64 = 3_600_000_000;
+    // What the clock says as the leader starts, as the drain of two seconds begins, and a second into it.
+    for [at_start, before, during] in [[2, 1, 1], [0, 1, 1], [1, 1, 2]] {
+        let mut bench = in_format(8);
+        let run = |bench: &mut Bench, unix_us, span| {
+            let until = bench.tier.now + span;
+            bench.coordinator.handle_wall_clock(bench.tier.now, unix_us);
+            while bench.tier.now < until {
+                bench.spread_to(&SWITCHES, &[A, B, C]);
+            }
+            bench.has_ended(2)
+        };
+        run(&mut bench, at_start * HOUR_US, ms(500));
+        run(&mut bench, before * HOUR_US, ms(0));
+        let patch = toml::from_str("state = 'draining'\ndrain_until = '1970-01-01T01:00:02Z'").unwrap();
+        bench.ask(edit(VipEdit::PatchBackends(vec![backend(2)], patch), &[], "drain"));
+        assert!(!run(&mut bench, before * HOUR_US, ms(1000)));
+        assert!(!run(&mut bench, during * HOUR_US + 1_000_000, ms(500)));
+        assert!(run(&mut bench, during * HOUR_US + 1_500_000, ms(1500)));
+    }
+}
+
+/// Sends a request twice, beside a log that takes a second to refuse a configuration as too large. Gives the second answer.
+fn repeat_after_slow_refusal(
+    tier: &mut Tier,
+    coordinator: &mut Coordinator,
+    request: &Request,
+) -> Option<Response> {
+    let mut answers = Vec::new();
+    for turn in 0..60 {
+        if [20, 40].contains(&turn) {
+            coordinator.handle_request(tier.now, turn, request.clone());
+        }
+        tier.now = tier.now + ms(100);
+        let out = tier.poll(coordinator);
+        answers.extend(out.responses);
+        let is_large = |it: &Record| matches!(it, Record::Founded { .. } | Record::Configured { .. });
+        let reply = match out.log {
+            Some(log::Request::Write { batch: Some(batch), .. }) if batch.records.iter().any(is_large) => {
+                tier.now = tier.now + ms(1000);
+                answers.extend(tier.poll(coordinator).responses);
+                Reply::TooLarge
+            }
+            Some(log::Request::Write { .. }) => Reply::Written,
+            Some(log::Request::Read { .. }) => {
+                Reply::Read { head: log::Head::default(), snapshot: None, batches: Vec::new() }
+            }
+            None => continue,
+        };
+        coordinator.handle_log(tier.now, reply);
+    }
+    answers.into_iter().find(|it| it.0 == 40).map(|it| it.1)
+}
+
+#[test]
+fn a_configuration_that_the_log_is_slow_to_call_too_large_is_refused_all_the_same() {
+    let (Bench { mut tier, coordinator, .. }, key) = (in_format(8), Some("large".to_string()));
+    let config = ferry_wire::Config { mtu: 4000, ..tier.cluster.config().clone() }.into();
+    let change = Request::Configure { config, terms: ChangeTerms::forced(), key: key.clone() };
+    let (config, old_tier) = (Box::default(), ferry_wire::api::OldTier::None);
+    let init = Request::Init { config, old_tier, old_timeouts: Default::default(), random: [1, 2, 3], key };
+    let founder = Coordinator::new(ferry_wire::CoordinatorId(0), 1, tier.now, 0);
+    for (mut coordinator, request) in [(coordinator, change), (founder, init)] {
+        let answer = repeat_after_slow_refusal(&mut tier, &mut coordinator, &request);
+        assert!(
+            matches!(&answer, Some(Response::Rejected(why)) if why.contains("smaller steps")),
+            "{answer:?}"
+        );
+    }
+}
+
+/// A coordinator starts at midnight with a clock that is an hour fast, and becomes the leader during a drain.
+fn assert_a_new_leader_lets_a_drain_go_on(is_set_right: bool) {
+    let draining = "'10.0.0.2:80', state = 'draining', drain_until = '1970-01-01T00:30:00Z'";
+    let tier = Tier::new(&SETTINGS.replace("'10.0.0.2:80'", draining));
+    let mut coordinator = Coordinator::new(ferry_wire::CoordinatorId(0), 1, tier.now, 3_600_000_000);
+    if is_set_right {
+        coordinator.handle_wall_clock(tier.now, 0);
+    }
+    let mut bench = Bench::led_by(tier, coordinator);
+    (0..5).for_each(|_| bench.commit());
+    assert!(!bench.has_ended(2), "a drain of half an hour ended at once");
+}
+
+#[test]
+fn a_drain_does_not_end_early_under_a_new_leader_whose_clock_has_been_set_right() {
+    assert_a_new_leader_lets_a_drain_go_on(true);
+}
+
+// Known issue: journal/bugs/fast-leader-ends-drain.md
+#[test]
+#[should_panic(expected = "a drain of half an hour ended at once")]
+fn a_drain_does_not_end_early_under_a_new_leader_whose_clock_is_still_fast() {
+    assert_a_new_leader_lets_a_drain_go_on(false);
 }

@@ -233,6 +233,29 @@ fn a_packet_that_waits_for_its_worker_during_a_hand_over_opens_no_flow_on_either
 }
 
 #[test]
+fn a_worker_that_starts_after_a_hand_over_drops_only_what_its_switch_accepted_before_that() {
+    for ((side, vni), holder) in SIDES.into_iter().flat_map(|side| [(side, OLD), (side, NEW)]) {
+        let [before, after] = nested(side);
+        let mut bench = Bench::new(&before);
+        bench.loses_bundles = true;
+        if holder == OLD {
+            bench.open(OLD, vni, HOST);
+        }
+        bench.change(&after, &EVERYONE);
+        bench.run(30);
+        if holder == NEW {
+            bench.open(NEW, vni, HOST);
+        }
+        bench.worker = Worker::new(A, applicant(0), 1, [0; 32]);
+        bench.tell(&EVERYONE);
+        bench.loses_bundles = false;
+        let left = bench.run(200).len();
+        let dropped = bench.worker.counters().iter().any(|it| it.reason == Some("changed_hands"));
+        assert_eq!((left, dropped), if holder == NEW { (1, false) } else { (0, true) }, "{side}");
+    }
+}
+
+#[test]
 fn a_worker_that_lacks_a_hand_over_gets_no_packet_of_the_next_holder() {
     for (side, vni) in SIDES {
         let [before, after] = nested(side);
@@ -413,9 +436,7 @@ fn two_tenants_hairpinned_fragments_are_not_joined() {
     assert_hairpinned_fragments_are_not_joined(|customer| vec![customer; 1420]);
 }
 
-// Known issue: journal/bugs/hairpin-fragments-mix.md
 #[test]
-#[should_panic(expected = "two tenants' fragments were joined")]
 fn nor_are_they_if_their_bytes_have_the_same_sum() {
     assert_hairpinned_fragments_are_not_joined(|customer| [customer, 0, 100 - customer, 0].repeat(355));
 }
@@ -441,6 +462,21 @@ fn a_removed_customers_hosts_do_not_go_on_as_those_of_the_range_around_them() {
         assert_eq!(passes, [false, true, true], "{before}");
         bench.change(&before, &EVERYONE);
         bench.assert_serves(OLD, vni, HOST);
+    }
+}
+
+#[test]
+fn the_last_holder_does_not_get_in_by_a_wider_route_through_its_next_hop() {
+    for (side, vni) in SIDES {
+        let [before, after] = [OLD, NEW].map(|holder| {
+            routes(side, &[("10.0.0.0/16", 3), ("10.0.0.0/24", holder)]).replace("192.0.2.3", "192.0.2.1")
+        });
+        let mut bench = Bench::new(&before);
+        bench.assert_serves(OLD, vni, HOST);
+        bench.change(&after, &EVERYONE);
+        assert_eq!(bench.open(OLD, vni, HOST), None, "the last holder opens a flow");
+        bench.assert_serves(NEW, vni, HOST);
+        assert!(bench.send_frame((OLD, 3), vni, &udp(NEIGHBOUR, SERVER)).is_some());
     }
 }
 
@@ -498,9 +534,7 @@ fn a_switch_that_has_stalled_joins_no_fragments_that_came_a_second_apart() {
     }
 }
 
-// Known issue: journal/bugs/own-route-remembered.md
 #[test]
-#[should_panic(expected = "the tenant's own flow is dropped")]
 fn a_tenant_may_merge_its_own_routes_after_one_host_has_gone_to_another() {
     let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));
     let both = bare.clone() + &tenant("one", 5001, &format!("{wide} }}, {{ {}", via("10.0.0.0/24", OLD)));
@@ -510,4 +544,90 @@ fn a_tenant_may_merge_its_own_routes_after_one_host_has_gone_to_another() {
     let port = bench.open(OLD, 5001, HOST).unwrap();
     bench.change(&(bare + &tenant("one", 5001, &wide) + &other), &EVERYONE);
     assert_eq!(bench.open(OLD, 5001, HOST), Some(port), "the tenant's own flow is dropped");
+}
+
+#[test]
+fn a_range_that_comes_back_to_a_tenants_wider_route_may_send_from_its_old_mac() {
+    let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));
+    let mut bench = Bench::new(
+        &(bare.clone() + &tenant("one", 5001, &format!("{wide} }}, {{ {}", via("10.0.0.0/24", OLD)))),
+    );
+    let merged = bare + &tenant("one", 5001, &wide);
+    bench.change(&(merged.clone() + &tenant("two", 5001, &via("10.0.0.0/24", 3))), &EVERYONE);
+    bench.change(&merged, &EVERYONE);
+    assert!(bench.open(OLD, 5001, HOST).is_some(), "the tenant's own flow is dropped");
+}
+
+#[test]
+fn a_removed_tenants_bundles_do_not_pass_for_those_of_the_neighbour_that_shared_its_next_hop() {
+    for (hop, passes) in [("192.0.2.2", [false, true, true]), ("192.0.2.1", [true; 3])] {
+        let with = |prefix| routes("tenants", &[]) + &tenant("wide", 5001, &via(prefix, NEW));
+        let narrow = tenant("narrow", 5001, &via("10.0.0.0/24", OLD).replace("192.0.2.1", hop));
+        let mut bench = Bench::new(&(with("10.0.0.0/16") + &narrow));
+        let cases = [("10.0.0.0/16", HOST), ("10.0.0.0/16", NEIGHBOUR), ("10.0.0.0/24", HOST)];
+        let passed = cases.map(|(prefix, host)| {
+            bench.change(&with(prefix), &EVERYONE);
+            let (packet, now) = (udp(host, SERVER), bench.tier.now);
+            let length = (packet.len() as u16).to_be_bytes();
+            let bundle = [&edge::BUNDLE_HEADER[..], &length, &5001_u32.to_be_bytes(), &packet].concat();
+            bench.switches[0].handle_edge(now, now, ([192, 0, 2, NEW], 9).into(), &bundle);
+            !bench.run(5).is_empty()
+        });
+        assert_eq!(passed, passes);
+    }
+}
+
+/// Whether a bundle from the next hop `NEW` passes, after the tier has had each of these sets of tenants.
+fn does_a_bundle_pass_after(tenants: &[&str]) -> bool {
+    let mut bench = Bench::new(&(routes("tenants", &[]) + tenants[0]));
+    for next in &tenants[1..] {
+        bench.change(&(routes("tenants", &[]) + next), &EVERYONE);
+    }
+    let (packet, now) = (udp(HOST, SERVER), bench.tier.now);
+    let length = (packet.len() as u16).to_be_bytes();
+    let bundle = [&edge::BUNDLE_HEADER[..], &length, &5001_u32.to_be_bytes(), &packet].concat();
+    bench.switches[0].handle_edge(now, now, ([192, 0, 2, NEW], 9).into(), &bundle);
+    !bench.run(5).is_empty()
+}
+
+fn narrow_tenant_at_the_new_hop() -> String {
+    tenant("narrow", 5001, &via("10.0.0.0/24", OLD).replace("192.0.2.1", "192.0.2.2"))
+}
+
+#[test]
+fn a_new_holders_bundles_pass_after_its_route_is_merged_into_its_wider_one() {
+    let [wide, range] = ["10.0.0.0/16", "10.0.0.0/24"].map(|prefix| via(prefix, NEW));
+    let both = tenant("wide", 5001, &format!("{wide} }}, {{ {range}"));
+    let wide = tenant("wide", 5001, &wide);
+    assert!(does_a_bundle_pass_after(&[&(narrow_tenant_at_the_new_hop() + &wide), &wide, &both, &wide]));
+}
+
+#[test]
+fn bundles_pass_from_a_next_hop_that_the_removed_route_never_had() {
+    let stay =
+        tenant("wide", 5001, &via("10.0.0.0/16", NEW)) + &tenant("widest", 5001, &via("10.0.0.0/8", OLD));
+    assert!(does_a_bundle_pass_after(&[&(tenant("narrow", 5001, &via("10.0.0.0/24", OLD)) + &stay), &stay]));
+}
+
+#[test]
+fn a_removed_tenants_bundles_do_not_pass_for_those_of_a_later_neighbour() {
+    let wide = tenant("wide", 5001, &via("10.0.0.0/16", NEW));
+    assert!(does_a_bundle_pass_after(&["", &wide]));
+    assert!(!does_a_bundle_pass_after(&[&narrow_tenant_at_the_new_hop(), "", &wide]));
+}
+
+// Known issue: journal/bugs/migrate-own.md
+#[test]
+#[should_panic(expected = "left: [192.0.2.3:4789]")]
+fn a_range_moves_in_two_steps_unless_its_last_holder_was_behind_the_old_next_hop() {
+    let elsewhere = tenant("narrow", 5001, &via("10.0.0.0/24", OLD));
+    for (narrow, interim_hop) in [(elsewhere, NEW), (narrow_tenant_at_the_new_hop(), 3)] {
+        let with = |route: &str| routes("tenants", &[]) + &tenant("wide", 5001, route);
+        let wide = via("10.0.0.0/16", NEW);
+        let mut bench = Bench::new(&(with(&wide) + &narrow));
+        bench.change(&with(&wide), &EVERYONE);
+        bench.begin(&with(&format!("{wide} }}, {{ {}", via("10.0.0.0/24", 3))));
+        let interim = &bench.tier.cluster.table.config.tenants.get("wide").unwrap().tenant;
+        assert_eq!(interim.routes[1].via, [SocketAddr::from(([192, 0, 2, interim_hop], 4789))]);
+    }
 }

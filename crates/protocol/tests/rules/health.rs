@@ -11,9 +11,7 @@ use crate::tier::*;
 const VIP: &str =
     "[[vips]]\naddress = '198.51.100.1:80'\nhealth_check = true\nbackends = [{ address = '172.16.0.2:80' }]";
 
-// Known issue: journal/bugs/health-forgotten.md
 #[test]
-#[should_panic(expected = "the verdict was forgotten")]
 fn a_backend_stays_down_when_its_vip_gets_other_protocols() {
     let mut tier = Tier::new(VIP);
     tier.log(Record::Finalized { format: VERSION });

@@ -44,3 +44,17 @@ fn a_packet_outlives_the_switch_that_accepted_it() {
     assert_eq!(bench.left.last(), Some(&200));
     assert_eq!(bench.left, [100, 200], "died with its switch");
 }
+
+#[test]
+fn a_switch_that_meets_a_format_which_it_lacks_says_so_and_exits() {
+    use ferry_wire::event::Event;
+    use ferry_wire::message::Order;
+    use ferry_wire::table::Change;
+
+    let (tier, mut switch) = (Tier::new(""), Switch::new(SWITCHES[0], applicant(0), 1));
+    tier.order(&mut switch, tier.table());
+    let changes = vec![(Change::Finalized { format: ferry_wire::VERSION + 1 }, 0)];
+    let out = tier.order(&mut switch, Order::Changes { after: tier.cluster.table.version, changes });
+    let says_why = |it: &Event| matches!(it, Event::Refused { reason } if reason.contains("newer build"));
+    assert!(out.events.iter().any(|(_, event)| says_why(event)));
+}

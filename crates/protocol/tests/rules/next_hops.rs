@@ -423,9 +423,7 @@ fn a_move_lets_many_barrier_pings_be_answered_before_its_hold() {
 }
 
 /// A's host has forgotten the narrow link, and B's has never heard of it.
-// Known issue: journal/bugs/moved-mtu.md
 #[test]
-#[should_panic(expected = "the destination's packets are too large")]
 fn a_new_destination_starts_from_the_mtu_that_its_source_has_found() {
     let mut workers = with_a_mute_next_hop();
     for (who, bytes) in [(A, 1500), (A, 9000), (B, 9000)] {

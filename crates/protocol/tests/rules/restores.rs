@@ -3,6 +3,7 @@
 //! A record `Preceded` with addresses or losses is one that a build of format 7 logged.
 
 mod comparisons;
+mod deliveries;
 
 use ferry_protocol::ClusterState;
 use ferry_wire::api::{Goal, Outcome};

@@ -460,11 +460,9 @@ fn an_answer_to_arp_takes_no_longer_for_a_tenant_with_many_routes() {
     assert!(many < few * 50, "{many:?} against {few:?}");
 }
 
-// Known issue: journal/bugs/vip-same-network.md
 #[test]
-#[should_panic(expected = "it reached the next service")]
 fn a_packet_that_waits_while_its_vip_is_removed_does_not_reach_the_next_in_the_same_network() {
-    use ferry_wire::config::{Backend, Vip};
+    use ferry_wire::config::{Backend, Vip, VipRemoval};
     let address: SocketAddrV4 = "198.51.100.1:5004".parse().unwrap();
     let add = |bench: &mut Bench, backend: SocketAddrV4| {
         let vip = Vip::new(address.into(), vec![Backend::new(backend.into(), 1)]);
@@ -478,8 +476,68 @@ fn a_packet_that_waits_while_its_vip_is_removed_does_not_reach_the_next_in_the_s
     bench.change([]);
     assert!(bench.stream(Some(address)).is_some());
     let passes = bench.passes_after(&udp(SERVER, address, OUTSIDE), Waits::InTheSwitchsSocket, &|bench| {
-        bench.log_config(|config| config.vips.clear());
+        let vip = bench.tier.cluster.config().vips[0].id();
+        bench.tier.log(Record::VipRemoved(VipRemoval { vip, backends: Vec::new() }));
         add(bench, NEIGHBOUR);
+    });
+    assert!(!passes, "it reached the next service");
+}
+
+#[test]
+fn a_vip_that_comes_back_gets_the_waiting_packets_of_its_draining_flows_but_not_of_those_that_were_ended() {
+    use ferry_wire::config::{Backend, Vip, VipRemoval};
+    let address: SocketAddrV4 = "198.51.100.1:5004".parse().unwrap();
+    let vip = Vip::new(address.into(), vec![Backend::new(HOST.into(), 1)]);
+    for waits in [Waits::InTheSwitchsSocket, Waits::OnItsWayToTheWorker] {
+        for is_removed in [false, true] {
+            let mut bench = Bench::new();
+            let to_backends =
+                toml::from_str(&format!("side = 'backends', {}", route("10.0.0.0/8")).replace(", ", "\n"));
+            bench.log_config(|config| config.edge.routes.push(to_backends.unwrap()));
+            bench.log_config(|config| config.vips = vec![vip.clone()]);
+            bench.change([]);
+            assert!(bench.stream(Some(address)).is_some());
+            let passes = bench.passes_after(&udp(SERVER, address, OUTSIDE), waits, &|bench| {
+                if is_removed {
+                    bench.tier.log(Record::VipRemoved(VipRemoval { vip: vip.id(), backends: Vec::new() }));
+                } else {
+                    bench.log_config(|config| config.vips.clear());
+                }
+                bench.log_config(|config| config.vips = vec![vip.clone()]);
+            });
+            assert_eq!(passes, !is_removed, "{waits:?}");
+            // A packet's stamp can make it seem 134 ms too old.
+            (0..2).for_each(|_| _ = bench.run());
+            let client = SocketAddrV4::new(*SERVER.ip(), SERVER.port() + 1);
+            assert!(
+                bench.send(OUTSIDE, client, address).is_some(),
+                "{waits:?}, {is_removed}: the next service is refused"
+            );
+        }
+    }
+}
+
+// Known issue: journal/bugs/unmended-in-format-7.md
+#[test]
+#[should_panic(expected = "it reached the next service")]
+fn in_format_7_a_removed_vips_waiting_packet_does_not_reach_the_next_in_the_same_network() {
+    use ferry_wire::config::{Backend, Vip, VipRemoval};
+    let address: SocketAddrV4 = "198.51.100.1:5004".parse().unwrap();
+    let vip = |backend: SocketAddrV4| Vip::new(address.into(), vec![Backend::new(backend.into(), 1)]);
+    let mut bench = Bench::new();
+    bench.tier.log(Record::Finalized { format: 7 });
+    let to_backends =
+        toml::from_str(&format!("side = 'backends', {}", route("10.0.0.0/8")).replace(", ", "\n"));
+    bench.log_config(|config| config.edge.routes.push(to_backends.unwrap()));
+    bench.log_config(|config| config.vips = vec![vip(HOST)]);
+    bench.change([]);
+    assert!(bench.stream(Some(address)).is_some());
+    let passes = bench.passes_after(&udp(SERVER, address, OUTSIDE), Waits::InTheSwitchsSocket, &|bench| {
+        let removal = VipRemoval { vip: vip(HOST).id(), backends: Vec::new() };
+        for step in removal.steps(bench.tier.cluster.config()) {
+            bench.log_config(|config| *config = step);
+        }
+        bench.log_config(|config| config.vips = vec![vip(NEIGHBOUR)]);
     });
     assert!(!passes, "it reached the next service");
 }

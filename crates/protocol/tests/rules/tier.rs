@@ -123,6 +123,8 @@ impl Tier {
     pub fn switch_news(&self, silent: &[Owner]) -> News {
         let RoutingTable { version, digest, .. } = self.cluster.table;
         News::Switch {
+            formats: None,
+            is_disk_stalled: false,
             version,
             digest,
             awaited: Vec::new(),

@@ -33,7 +33,11 @@ impl Bench {
     }
 
     pub fn with_wall_clock(tier: Tier, unix_us: u64) -> Self {
-        let mut coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, unix_us);
+        let coordinator = Coordinator::new(CoordinatorId(0), 1, tier.now, unix_us);
+        Self::led_by(tier, coordinator)
+    }
+
+    pub fn led_by(tier: Tier, mut coordinator: Coordinator) -> Self {
         tier.poll(&mut coordinator);
         let snapshot = Some(Snapshot { index: 1, bytes: encode(&tier.cluster) });
         let head = Head { index: 1, ..Head::default() };
@@ -100,6 +104,8 @@ impl Bench {
         }
         for &switch in switches {
             let news = News::Switch {
+                formats: None,
+                is_disk_stalled: false,
                 version,
                 digest,
                 awaited: Vec::new(),

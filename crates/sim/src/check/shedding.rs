@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ferry_wire::event::Event;
 use ferry_wire::log::Move;
-use ferry_wire::{SlotId, SwitchId, Time, WorkerId};
+use ferry_wire::{Epoch, NodeId, SlotId, SwitchId, Time, WorkerId};
 
 use super::{Checker, Promise};
 use crate::ms;
@@ -33,6 +34,8 @@ pub struct Shedding {
     moments: BTreeMap<When, BTreeMap<Client, Share>>,
     /// For each spell of each link, how many packets each client sent, and under None how many all senders did.
     spells: BTreeMap<(When, Option<usize>), f64>,
+    /// For each switch and client, the moment in which each of its packets was read.
+    reads: BTreeMap<(SwitchId, usize), Vec<u64>>,
     /// The moments in which a packet was read that was shed amid a fault.
     disturbed: BTreeSet<u64>,
     /// When the last packet that was read for each link in each moment was shed.
@@ -40,6 +43,8 @@ pub struct Shedding {
     /// The worker to which each switch sends each slot that it has had packets for, and the moments in which that changed.
     routes: BTreeMap<(SwitchId, SlotId), WorkerId>,
     changes: BTreeMap<(SwitchId, SlotId, u64), WorkerId>,
+    /// When the source of each move released its slots.
+    released_at: BTreeMap<Epoch, Time>,
 }
 
 /// Where a packet has been counted in [`Shedding`].
@@ -79,6 +84,12 @@ impl Shedding {
         }
     }
 
+    pub fn follow_releases(&mut self, now: Time, event: &Event) {
+        if let Event::Released { epoch } = *event {
+            self.released_at.insert(epoch, now);
+        }
+    }
+
     fn offer(&mut self, now: Time, sent: &Sent, counted: Counted) {
         let spell = (count_of(SPELL, now), sent.switch, counted.worker);
         for sender in [None].into_iter().chain(client_of(sent).map(Some)) {
@@ -100,14 +111,16 @@ impl Shedding {
                     [at, at + SPELL].map(|at| packets(at).copied().unwrap_or_default())
                 });
                 let [first, next] = [0, 1].map(|spell| own[spell] / all[spell].max(1.0));
-                let (least, most, packets) = (first.min(next), first.max(next), own[0].max(own[1]) as u32);
+                let (least, most) = (first.min(next), first.max(next));
+                let reads = &self.reads[&(switch, flow)];
+                let packets =
+                    reads.partition_point(|&it| it <= last) - reads.partition_point(|&it| it < moment);
                 let changes = self.changes.range((switch, slot, moment)..=(switch, slot, last));
                 let path = changes.map(|(&(.., moment), &to)| (moment, to)).collect();
                 paths.entry(path).or_default().push(Weighed {
                     least,
                     most,
-                    packets,
-                    fewest: own[0].min(own[1]) as u32,
+                    packets: packets as u32,
                     is_moving,
                     share,
                 });
@@ -119,13 +132,12 @@ impl Shedding {
 
 /// One client in one moment.
 struct Weighed {
-    /// Its least and greatest share of its link's packets, in that spell and the next, and its packets in the busier one.
+    /// Its least and greatest share of its link's packets, in that spell and the next.
     /// By their sum, a heavy sender that stops would pass for a light one.
     least: f64,
     most: f64,
+    /// How many packets it had in the queue while those of the moment waited there.
     packets: u32,
-    /// Its packets in the quieter one.
-    fewest: u32,
     is_moving: Option<bool>,
     share: Share,
 }
@@ -159,7 +171,7 @@ fn next_in_weight(mut clients: Vec<Weighed>) -> Vec<[Share; 2]> {
     // Of two senders that differ by less than chance, a switch may shed all of either and none of the other.
     clients.sort_by_key(|it| match it.is_moving {
         Some(true) => (it.packets + 2 * it.packets.isqrt(), false),
-        _ => (it.fewest, true),
+        _ => (it.packets, true),
     });
     let pair =
         |run: &[Weighed]| [false, true].map(|is_moving| sum_of(run, |it| it.is_moving == Some(is_moving)));
@@ -173,6 +185,18 @@ impl Checker {
         let redirect =
             self.overloads.redirects.get(&(switch, slot)).filter(|&&(epoch, _)| epoch > logged.epoch);
         redirect.map_or(logged.owner.worker, |&(_, to)| to)
+    }
+
+    /// Whether the slot has been released to a worker that fell silent before the flip. Each switch decides for itself
+    /// when to park it on that worker's link, and has heard that worker again within a lease of the fault's end.
+    fn may_be_parked(&self, now: Time, switch: SwitchId, slot: SlotId) -> bool {
+        let lease_ago = Time::ZERO + (now - Time::ZERO).saturating_sub(self.setup.config.timing.lease);
+        self.cluster.moves.values().map(|open| &open.of).filter(|of| of.slots.contains(&slot)).any(|of| {
+            let destination = NodeId::Worker(of.destination.worker);
+            self.shedding.released_at.get(&of.epoch).is_some_and(|&at| {
+                self.troubles.has_parted_since(destination, NodeId::Switch(switch), at.max(lease_ago))
+            })
+        })
     }
 
     /// Waiting packets change links with their slot, even if the switch reads no new packet of it for a long time.
@@ -190,7 +214,12 @@ impl Checker {
             return None;
         }
         self.shedding.follow_route(now, sent.switch, slot, worker);
-        if switch.get("table_version") != self.cluster.table.version {
+        if let Some(flow) = client_of(sent) {
+            self.shedding.reads.entry((sent.switch, flow)).or_default().push(count_of(MOMENT, now));
+        }
+        if switch.get("table_version") != self.cluster.table.version
+            || self.may_be_parked(now, sent.switch, slot)
+        {
             return None;
         }
         let is_party = |of: &&Move| [of.source.worker, of.destination.worker].contains(&worker);
@@ -297,7 +326,6 @@ mod tests {
                         least: weight,
                         most: weight,
                         packets: packets + n / 2 % 7,
-                        fewest: packets,
                         is_moving: Some(is_moving),
                         share,
                     }
@@ -316,14 +344,7 @@ mod tests {
                 let (packets, is_moving) = (32 + n / 2 + n % 2 * 14, n.is_multiple_of(2));
                 let shed = if is_moving && packets > 50 { shed_if_heavier } else { 5.0 };
                 let share = Share { offered: 10.0, shed };
-                Weighed {
-                    least: 0.01,
-                    most: 0.02,
-                    packets,
-                    fewest: packets,
-                    is_moving: Some(is_moving),
-                    share,
-                }
+                Weighed { least: 0.01, most: 0.02, packets, is_moving: Some(is_moving), share }
             };
             excess((0..200).flat_map(|_| next_in_weight((0..64).map(client).collect())), 1).is_some()
         };

@@ -6,7 +6,7 @@ use ferry_protocol::Save;
 use ferry_wire::witness::{PositionFile, TableFile};
 use ferry_wire::{NodeId, SwitchId, Time};
 
-use super::node::Input;
+use super::node::{Input, Role};
 use super::{Happening, World};
 use crate::transcript::Detail;
 
@@ -27,12 +27,14 @@ pub struct Disk {
     stalled_until: Time,
     /// What the running process has written, and is not synced yet.
     unsynced: Vec<(u64, Save)>,
+    probe: Option<Save>,
 }
 
 impl Disk {
     fn apply(&mut self, save: &Save) {
         match *save {
             Save::Position(file) => self.files.position = Some(file),
+            Save::Probe(_) => {}
             Save::Table(ref file) => self.files.table = file.as_deref().cloned(),
         }
     }
@@ -97,8 +99,22 @@ impl World {
         }
     }
 
+    /// A probe changes no file and nothing waits for it, so it ends with any turn in which the disk is not stalled.
+    pub(super) fn probe_disk(&mut self, at: usize) {
+        let node = &mut self.nodes[at];
+        let begun = self.out.saves.extract_if(.., |save| matches!(save, Save::Probe(_))).last();
+        node.disk.probe = begun.or(node.disk.probe.take());
+        if let Some(process) = &mut node.process
+            && let Role::Switch(switch) = &mut process.role
+            && let Some(probe) = node.disk.probe.take_if(|_| self.now >= node.disk.stalled_until)
+        {
+            switch.handle_saved(process.clock.read(self.now), &probe);
+        }
+    }
+
     /// The process has ended.
     pub(super) fn drop_unsynced_writes(&mut self, at: usize) {
+        self.nodes[at].disk.probe = None;
         for (_, save) in std::mem::take(&mut self.nodes[at].disk.unsynced) {
             if self.now >= self.nodes[at].disk.stalled_until && self.dice.percent(30) {
                 self.nodes[at].disk.apply(&save);

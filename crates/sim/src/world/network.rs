@@ -37,6 +37,8 @@ impl World {
                     if !self.fits(id, to.node, payload.len() + IPV4_UDP_AND_SEAL_BYTES) {
                         continue;
                     }
+                    let incarnation =
+                        if to == Peer::any_life_of(to.node) { to.incarnation } else { incarnation };
                     let input = Input::Datagram {
                         identity,
                         from: Peer { node: id, incarnation },

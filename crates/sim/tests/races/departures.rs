@@ -130,11 +130,54 @@ fn a_cordoned_instance_inherits_if_the_only_other_is_cut_off_and_has_missed_a_co
     script.end();
 }
 
-// Known issue: journal/bugs/clean-exit-backed-off.md
 /// A spare that no leader answers exits all the same, and the log never learns that it was asked to.
 #[test]
-#[should_panic(expected = "an instance that left cleanly was backed off")]
 fn a_spare_that_leaves_while_no_leader_answers_has_not_failed() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.back_off = TimingConfig::default().back_off;
+    let mut script = Script::silent(setup, 0);
+    script.skip(s(1)).now(&COORDINATORS, Harm::Freeze, s(8)).now(&[C], cut(&COORDINATORS), s(8));
+    script.terminate(2, ms(100)).expect_of(&["exits"], s(7), &["instance 2 exits"]);
+    let is_backed_off = script.wait(s(8)).status().size.back_off.iter().any(|it| it.instance.0 == 2);
+    assert!(!is_backed_off, "an instance that left cleanly was backed off");
+}
+
+#[test]
+fn a_spare_that_crashes_after_a_new_leader_has_heard_it_has_failed() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.back_off = TimingConfig::default().back_off;
+    let mut script = Script::silent(setup, 0);
+    script.skip(s(1)).now(&[LEADER], Harm::Crash, FOR_GOOD).wait(s(8));
+    assert!(
+        script
+            .now(&[C], Harm::Crash, s(1))
+            .wait(s(5))
+            .status()
+            .size
+            .back_off
+            .iter()
+            .any(|it| it.instance.0 == 2)
+    );
+}
+
+// Known issue: journal/bugs/clean-exit-backed-off.md
+#[test]
+#[should_panic(expected = "an instance that left cleanly was backed off")]
+fn a_spare_that_leaves_while_it_is_cut_off_from_the_leader_has_not_failed() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.back_off = TimingConfig::default().back_off;
+    let mut script = Script::silent(setup, 0);
+    script.skip(s(1)).now(&[C], cut(&COORDINATORS), s(8));
+    script.terminate(2, ms(100)).expect_of(&["exits"], s(7), &["instance 2 exits"]);
+    let is_backed_off = script.wait(s(8)).status().size.back_off.iter().any(|it| it.instance.0 == 2);
+    assert!(!is_backed_off, "an instance that left cleanly was backed off");
+}
+
+/// The status shows no back-off, but the log has one.
+// Known issue: journal/bugs/clean-exit-backed-off.md
+#[test]
+#[should_panic(expected = "an instance that left cleanly was backed off")]
+fn the_log_counts_no_failure_for_a_spare_that_leaves_while_no_leader_answers() {
     let mut setup = Setup::plain(2);
     setup.config.timing.back_off = TimingConfig::default().back_off;
     let mut script = Script::silent(setup, 0);

@@ -496,20 +496,35 @@ fn a_restore_withholds_what_the_survivors_know_to_have_changed_hands_and_says_so
 }
 
 #[test]
+fn a_restore_that_no_node_has_outlived_is_compared_with_the_tables_on_the_switches_disks() {
+    let mut script = Script::new();
+    let backup = script.route_a_range::<1>().world.back_up();
+    let all = all_but(&script, &[]);
+    script.route_a_range::<2>().wait(s(2));
+    script.lose_the_log().restart(&all).restore(&backup).wait(s(6));
+    assert!(!script.world.cluster().has_orphans());
+    assert!(!script.has_the_first_holder(), "the old holder has the range again");
+    script.end();
+}
+
+#[test]
 fn a_survivor_that_is_heard_only_after_the_slots_are_dealt_out_is_compared_too() {
     let mut script = Script::new();
     let backup = script.route_a_range::<1>().world.back_up();
-    let others = all_but(&script, &[A]);
+    let disks = [0, 1, 2].map(|id| (id, script.world.copy_switch_disk(SwitchId(id))));
+    let others = all_but(&script, &[&[A], &SWITCHES[..]].concat());
     script.route_a_range::<2>().now(&[A], cut(&COORDINATORS), s(8));
-    script.lose_the_log().restart(&others).restore(&backup).wait(s(6));
+    script.lose_the_log().restart(&others);
+    for (id, files) in disks {
+        script.restart_with(id, files, ms(1));
+    }
+    script.restore(&backup).wait(s(6));
     assert!(!script.world.cluster().has_orphans() && script.has_the_first_holder());
     assert!(!script.takes_over(s(5)).has_the_first_holder());
     script.end();
 }
 
-// Known issue: journal/bugs/recovered-switch-leaves.md
 #[test]
-#[should_panic(expected = "the tier stays down (recovered: true)")]
 fn a_recovered_switch_stays_though_it_is_cut_off_from_its_workers_for_three_seconds() {
     for recovers in [false, true] {
         let mut script = Script::new();

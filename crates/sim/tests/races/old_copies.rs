@@ -57,9 +57,7 @@ fn idle_tier() -> Script {
     script
 }
 
-// Known issue: journal/bugs/rewound-hosts.md
 #[test]
-#[should_panic(expected = "the fenced worker serves")]
 fn switches_that_are_all_put_back_learn_of_a_failover_from_the_workers() {
     for have_joined_again in [false, true] {
         let mut script = idle_tier();
@@ -73,9 +71,57 @@ fn switches_that_are_all_put_back_learn_of_a_failover_from_the_workers() {
     }
 }
 
-// Known issue: journal/bugs/witness-gaps.md
+/// The table takes several windows of datagrams.
 #[test]
-#[should_panic(expected = "two owners")]
+fn they_learn_of_a_worker_that_has_joined_since() {
+    let mut script = Script::silent(Setup::plain(4096), 0);
+    let copies = copy_all(script.wait(s(2)));
+    script.now(&[B, C], Harm::Crash, ms(10)).wait(s(3)).grow().wait(s(5));
+    let moved = (0..4096).find(|&slot| script.servers(slot) != [A]).unwrap();
+    put_back(script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD), copies);
+    script.wait(s(7));
+    for id in 0..3 {
+        assert_eq!(script.counter(switch(id), "table_version"), script.world.cluster().table.version);
+        assert!(passes_through(&mut script, id, moved));
+    }
+}
+
+#[test]
+fn they_do_not_take_the_word_of_the_fenced_worker_alone() {
+    let mut script = idle_tier();
+    let copies = failed_over_since_the_copies(&mut script);
+    put_back(script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).now(&[B, C], cut(&SWITCHES), s(15)), copies);
+    assert_eq!(owners(&mut script, s(14)), [[B]]);
+    assert!((0..3).all(|id| !script.world.is_ready(SwitchId(id))));
+    assert_eq!(owners(&mut script, s(8)), [[B]]);
+}
+
+/// A and C are most of the instances, and neither knows of the fence. Nothing but B does.
+#[test]
+fn a_successor_that_is_heard_late_waits_for_the_lease_that_was_revived_meanwhile() {
+    let mut script = idle_tier();
+    let copies = failed_over_since_the_copies(script.now(&[C], cut(&COORDINATORS), FOR_GOOD));
+    put_back(script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).now(&[B], cut(&SWITCHES), s(10)), copies);
+    let owners = owners(&mut script, s(16));
+    assert!(owners.iter().all(|it| it.len() == 1) && script.servers(0) == [B], "{owners:?}");
+}
+
+/// The files do not list B or C, and B still has its lease from the leader.
+#[test]
+fn they_hear_a_successor_that_their_files_lack_before_they_revive_anyone() {
+    for phase in (0..500).step_by(100) {
+        let mut script = idle_tier();
+        let copies = copy_all(script.now(&[B, C], Harm::Crash, s(5)).wait(ms(4500)));
+        assert_eq!(copies[0].table.as_ref().unwrap().table.workers().count(), 1);
+        failed_over_since_the_copies(script.wait(s(3)).now(&[A], cut(&COORDINATORS), FOR_GOOD));
+        script.wait(s(2) + ms(phase)).now(&SWITCHES, cut(&COORDINATORS), FOR_GOOD);
+        (0..).zip(copies).for_each(|(id, files)| _ = script.restart_with(id, files, ms(10)));
+        assert_eq!(owners(&mut script, s(5)), [[B]]);
+        assert!((0..3).all(|id| script.world.is_ready(SwitchId(id))));
+    }
+}
+
+#[test]
 fn a_rewound_log_that_is_led_before_the_successor_is_heard_gives_no_second_owner() {
     let owners = owners_after_a_rewound_log_was_led(|script| {
         script.run_on(ms(5800));
@@ -84,10 +130,21 @@ fn a_rewound_log_that_is_led_before_the_successor_is_heard_gives_no_second_owner
     assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
 }
 
-/// The checker accounts for each packet.
-// Known issue: journal/bugs/old-copy.md
+/// The rewound log's leader renews A, while the switches, which it no longer reaches, catch up with B.
+// Known issue: journal/bugs/witness-gaps.md
 #[test]
-#[should_panic(expected = "its packets vanish")]
+#[should_panic(expected = "two owners")]
+fn nor_if_its_leader_goes_on_hearing_only_the_fenced_worker() {
+    let owners = owners_after_a_rewound_log_was_led(|script| {
+        let copies = copy_all(script);
+        script.now(&[B, C], cut(&COORDINATORS), FOR_GOOD).run_on(ms(5800));
+        put_back(script.now(&SWITCHES, cut(&[&COORDINATORS[..], &[A]].concat()), FOR_GOOD), copies);
+    });
+    assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
+}
+
+/// The checker accounts for each packet.
+#[test]
 fn an_incarnation_is_not_used_twice_though_the_link_comes_up_late() {
     let mut script = Script::new();
     let files = script.world.copy_switch_disk(SwitchId(0));
@@ -97,9 +154,7 @@ fn an_incarnation_is_not_used_twice_though_the_link_comes_up_late() {
     script.end();
 }
 
-// Known issue: journal/bugs/forgotten-switch.md
 #[test]
-#[should_panic(expected = "a forgotten switch is ready")]
 fn a_forgotten_switch_is_not_ready_though_a_fenced_worker_still_lists_it() {
     let mut script = idle_tier();
     script.now(&[A], cut(&all_but(A)), s(9)).now(&SWITCHES[..1], Harm::Crash, s(9)).wait(s(2)).forget(0);
@@ -110,10 +165,36 @@ fn a_forgotten_switch_is_not_ready_though_a_fenced_worker_still_lists_it() {
     );
 }
 
-/// The log would go on saying that it speaks the newer format.
-// Known issue: journal/bugs/recovered-old-build.md
 #[test]
-#[should_panic(expected = "the old build has recovered")]
+fn a_dead_instance_delays_a_recovery_by_a_lease_and_no_more() {
+    let mut script = idle_tier();
+    script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).now(&[C], Harm::Crash, FOR_GOOD);
+    script.now(&SWITCHES, Harm::Crash, ms(10)).wait(s(4));
+    assert!((0..3).all(|id| passes_through(&mut script, id, 0)));
+}
+
+/// No lease that lapsed could be revived.
+#[test]
+fn a_dead_spare_does_not_keep_a_restarted_switch_from_renewing_in_time() {
+    for phase in (0..500).step_by(100) {
+        let mut script = idle_tier();
+        script.now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).now(&[C, SWITCHES[2]], Harm::Crash, FOR_GOOD);
+        script.wait(s(3) + ms(phase)).now(&SWITCHES[..1], Harm::Crash, ms(600)).wait(s(5));
+        assert_eq!(script.servers(0), [A]);
+    }
+}
+
+#[test]
+fn recovered_switches_are_ready_once_a_leader_has_revived_the_only_instance_that_is_left() {
+    let mut script = idle_tier();
+    script.now(&[B, C], Harm::Crash, FOR_GOOD).now(&SWITCHES, Harm::Crash, s(3));
+    let version = script.now(&COORDINATORS, Harm::Crash, s(7)).wait(ms(8500)).world.cluster().table.version;
+    assert_eq!((script.servers(0), script.counter(SWITCHES[0], "table_version")), (vec![A], version));
+    assert!((0..3).all(|id| script.world.is_ready(SwitchId(id))));
+}
+
+/// The log would go on saying that it speaks the newer format.
+#[test]
 fn a_build_that_was_rolled_back_does_not_take_the_place_of_the_newer_one() {
     let mut script = idle_tier();
     let mut files = script.world.copy_switch_disk(SwitchId(0));
@@ -148,4 +229,19 @@ fn a_dead_instance_is_failed_over_though_four_switches_of_twelve_are_dead() {
         script.now(&dead, Harm::Crash, FOR_GOOD).wait(s(40)).servers(0).len() == 1,
         "no successor is named"
     );
+}
+
+/// The switch has joined again since the copy, so it learns of the configuration from a worker's table.
+#[test]
+fn a_switch_that_is_put_back_does_not_recover_from_a_workers_table_with_a_later_configuration() {
+    for is_configured in [false, true] {
+        let mut script = idle_tier();
+        let copy = script.world.copy_switch_disk(SwitchId(0));
+        script.now(&SWITCHES[..1], Harm::Crash, ms(10)).wait(ms(500));
+        if is_configured {
+            script.configure(|config| config.timeouts.udp *= 2);
+        }
+        script.wait(s(1)).now(&CONTROL_PLANE, Harm::Crash, FOR_GOOD).restart_with(0, copy, s(4));
+        assert_eq!(has_a_life(script.wait(s(10)), 0), !is_configured);
+    }
 }

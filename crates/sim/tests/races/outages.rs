@@ -335,10 +335,29 @@ fn a_tier_that_takes_an_outage_for_deaths_breaks_the_budget_for_availability() {
     assert_eq!(broken.iter().map(|it| it.promise).collect::<Vec<_>>(), [Promise::Available]);
 }
 
-/// TCP backs off all through the gap, so the leader hears nothing between the cuts.
-// Known issue: journal/bugs/second-blip.md
+#[test]
+fn a_scale_during_an_outage_fences_nobody() {
+    let mut script = tier(5, 1);
+    script.unplug(&workers(0..3), s(22)).wait(s(4)).begin(Goal::Scale(6));
+    assert_eq!(script.expect_of(&["fenced"], s(24), &[]).serving().len(), 6);
+    script.end();
+}
+
+// Known issue: journal/bugs/diluted-by-restart.md
 #[test]
 #[should_panic(expected = "log: fenced")]
+fn nor_does_a_scale_after_which_most_switches_restart() {
+    // This scene shows the bug only on links that use datagrams.
+    let rings = on_rings().then_some(ferry_sim::Rings { bytes: 0, ..ferry_sim::Rings::PLAIN });
+    let mut script = Script::with(Setup { threads: vec![1; 6], rings, ..Setup::plain(10) });
+    assert_eq!(script.begin(Goal::Scale(5)).skip(s(2)).serving().len(), 5);
+    script.unplug(&workers(0..3), s(22)).wait(s(4)).begin(Goal::Scale(6)).wait(s(2));
+    script.now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2)).now(&SWITCHES[1..2], Harm::Crash, ms(100));
+    script.expect_of(&["fenced"], s(20), &[]);
+}
+
+/// TCP backs off all through the gap, so the leader hears nothing between the cuts.
+#[test]
 fn an_instance_that_is_cut_off_twice_for_a_second_and_a_half_keeps_its_flows() {
     for (phase, gap) in (0..500).step_by(50).flat_map(|phase| [200, 300, 400].map(|gap| (ms(phase), ms(gap))))
     {
@@ -349,20 +368,37 @@ fn an_instance_that_is_cut_off_twice_for_a_second_and_a_half_keeps_its_flows() {
     }
 }
 
-// Known issue: journal/bugs/unstored-fence.md
 #[test]
-#[should_panic(expected = "log: fenced")]
 fn a_worker_keeps_its_flows_while_most_witnesses_cannot_write() {
     let mut script = tier(2, 0);
     script.stall_disks(&[0, 1], s(10)).unplug(&[A], ms(3500)).keeps_every_flow(s(14));
 }
 
-// Known issue: journal/bugs/blind-leader.md
 #[test]
-#[should_panic(expected = "nobody has taken over")]
 fn a_leader_that_hears_no_instance_gives_way_to_a_follower_that_does() {
     let mut script = tier(2, 1);
     script.now(&[LEADER], cut(&[A, B, C]), FOR_GOOD).wait(s(4));
     assert_eq!(script.begin(Goal::Scale(3)).wait(s(2)).serving(), [0, 1, 2], "nobody has taken over");
     script.end();
+}
+
+/// The witnesses take over a second to store the successors, at each phase of the tests of their disks.
+#[test]
+fn slow_disks_depose_no_leader_that_has_yet_to_tell_of_successors() {
+    for phase in (0..1250).step_by(125) {
+        let mut script = Script::silent(ferry_sim::Setup::plain(1), 0);
+        let placed = script.wait(s(3) + ms(phase)).now(&[A], Harm::Crash, FOR_GOOD).world.cluster().placed;
+        while script.wait(Duration::from_micros(10)).world.cluster().placed == placed {}
+        let terms = |script: &Script| COORDINATORS.map(|it| script.counter(it, "term"));
+        let before = terms(&script);
+        script.stall_disks(&[0, 1, 2], ms(1300)).run_on(s(3));
+        assert_eq!((script.servers(0), terms(&script)), (vec![B], before));
+    }
+}
+
+#[test]
+fn a_witness_that_cannot_write_counts_as_such_though_it_still_hears_the_worker() {
+    let mut script = tier(2, 0);
+    let others = [&COORDINATORS[..], &SWITCHES[..2]].concat();
+    script.stall_disks(&[1, 2], s(10)).now(&[A], cut(&others), s(4)).keeps_every_flow(s(14));
 }

@@ -225,10 +225,8 @@ fn one_that_meets_them_is_not_even_after_a_cut_or_a_freeze() {
     }
 }
 
-// Known issue: journal/bugs/unlisted-path.md
-/// The switch's table lacks the restarted destination, so it learns of that only by a redirect, and probes no path to it.
+/// The switch's table lacks the restarted destination, so it learns of that only by a redirect.
 #[test]
-#[should_panic(expected = "packets waited for the switch to hear a leader")]
 fn a_switch_that_hears_no_leader_reaches_a_new_worker_through_a_narrow_path() {
     // A ring has no MTU, so these are too small to open.
     let mut setup =

@@ -61,8 +61,8 @@ fn a_leader_that_returns_takes_the_switch_as_it_is_with_the_packets_that_it_keep
 fn a_switch_whose_file_lacks_the_last_move_finds_the_new_owner() {
     let mut script = Script::new();
     script.grow().wait(ms(100)).now(&CONTROL_PLANE, Harm::Crash, s(60));
-    script.now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2));
-    assert!(script.counter(SWITCHES[0], "table_version") < script.world.cluster().table.version);
+    let file = script.now(&SWITCHES[..1], Harm::Crash, ms(100)).world.copy_switch_disk(SwitchId(0)).table;
+    assert!(file.unwrap().table.version < script.wait(s(2)).world.cluster().table.version);
     assert!(passes_through(&mut script, 0, 1));
     script.end();
 }
@@ -198,9 +198,7 @@ fn switches_that_can_only_join_do_so_though_the_leader_has_heard_them_one_at_a_t
     assert!((0..3).all(|id| script.world.is_ready(SwitchId(id))), "the tier is down for good");
 }
 
-// Known issue: journal/bugs/unerased-table.md
 #[test]
-#[should_panic(expected = "a hung disk keeps a switch out")]
 fn a_switch_whose_disk_hangs_joins_again_after_a_crash() {
     let mut script = Script::new();
     script.world.stall_switch_disk(SwitchId(0), s(60));

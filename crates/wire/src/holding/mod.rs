@@ -3,6 +3,7 @@
 //! A restore compares the holdings of its backup with those of the nodes that outlived the log, and [withholds](Config::withhold)
 //! what has changed hands.
 
+mod waiting;
 mod withhold;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,9 +13,11 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
 
+pub use self::waiting::WaitingChange;
 use crate::config::{
     Backend, BackendState, Edge, FormerPort, PortRole, Route, ServicePort, Vip, VipId, VipProtocol,
 };
+use crate::removal::removed_routes::{MAX_REMOVED_ROUTES, RemovedRoute};
 use crate::table::{MAX_RETIRED_VIPS, RoutingTable, Version};
 use crate::tenant::{DEFAULT_NAME, Named, Tenant, TenantRoute};
 use crate::{Config, Side, TenantId};
@@ -38,7 +41,7 @@ pub enum Resource {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Holder {
-    /// None for a shared address, and for a VIP of `edge.backends_vni`.
+    /// None for a shared address, and for the hosts and VIPs of `edge.backends_vni`.
     tenant: Option<String>,
     /// Digests of whatever else tells it apart, such as its next hops. The default tenant is many customers, and a name may be used again.
     marks: BTreeSet<u64>,
@@ -58,6 +61,9 @@ pub struct Remains {
     /// Their clients and backends may still be sending, as after a removal.
     vips: Vec<SocketAddr>,
     ports: Vec<FormerPort>,
+    /// Oldest first. Their hosts may still be sending too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    removed_routes: Vec<RemovedRoute>,
 }
 
 fn mark(value: &impl Serialize) -> u64 {
@@ -71,7 +77,8 @@ impl Holder {
 
     fn of_edge_route(route: &Route) -> Self {
         let marks = route.via.iter().map(|hop| mark(&(route.mac, hop.ip().to_canonical(), hop.port())));
-        Self { tenant: Some(DEFAULT_NAME.into()), marks: marks.collect(), backends: Vec::new() }
+        let tenant = (route.side == Side::Tenants).then(|| DEFAULT_NAME.into());
+        Self { tenant, marks: marks.collect(), backends: Vec::new() }
     }
 
     fn of_tenant_route(named: &Named, route: &TenantRoute) -> Self {
@@ -101,9 +108,12 @@ fn services(vip: &Vip) -> Vec<Resource> {
     protocols.map(|protocol| Resource::Service(VipId { address: vip.address, protocol })).collect()
 }
 
-fn edge_hosts(vni: u32, routes: &[Route]) -> impl Iterator<Item = (Resource, Holder)> {
-    let routes = routes.iter().filter(|route| route.side == Side::Tenants);
-    routes.map(move |it| (Resource::Hosts { vni, prefix: it.prefix.trunc() }, Holder::of_edge_route(it)))
+/// The hosts of these routes, in the VNIs that `edge` gives their sides. Nobody holds the outside.
+fn edge_hosts(edge: &Edge, routes: &[Route]) -> impl Iterator<Item = (Resource, Holder)> {
+    let routes = routes.iter().filter(|route| route.side != Side::Outside);
+    routes.map(|it| {
+        (Resource::Hosts { vni: edge.vni(it.side), prefix: it.prefix.trunc() }, Holder::of_edge_route(it))
+    })
 }
 
 /// A prefix, and then each that contains it, longest first.
@@ -112,9 +122,9 @@ fn supernets(prefix: IpNet) -> impl Iterator<Item = IpNet> {
 }
 
 impl Edge {
-    /// The VNI and the prefix of each route of the default tenant's.
+    /// The VNI and the prefix of each route to the default tenant or to backends.
     pub(crate) fn hosts(&self) -> impl Iterator<Item = (u32, IpNet)> {
-        self.routes.iter().filter(|it| it.side == Side::Tenants).map(|it| (self.tenants_vni, it.prefix))
+        self.routes.iter().filter(|it| it.side != Side::Outside).map(|it| (self.vni(it.side), it.prefix))
     }
 }
 
@@ -127,7 +137,7 @@ impl Tenant {
 impl Config {
     /// A retired address is nobody's.
     pub fn holdings(&self) -> Holdings {
-        let mut all = Holdings::from_iter(edge_hosts(self.edge.tenants_vni, &self.edge.routes));
+        let mut all = Holdings::from_iter(edge_hosts(&self.edge, &self.edge.routes));
         let in_use = self.public.iter().filter(|it| !it.retired);
         all.extend(in_use.map(|it| (Resource::Address(it.address), Holder::default())));
         for named in self.tenants.iter() {
@@ -143,6 +153,14 @@ impl Config {
             all.extend(services(vip).into_iter().map(|service| (service, Holder::of_vip(vip))));
         }
         all
+    }
+
+    fn macs_of_routes(&self) -> BTreeMap<(u32, IpNet), [u8; 6]> {
+        let unnamed = self.edge.routes.iter().map(|it| ((self.edge.vni(it.side), it.prefix.trunc()), it.mac));
+        let named = self.tenants.iter().flat_map(|named| {
+            named.tenant.routes.iter().map(|it| ((named.tenant.vni, it.prefix.trunc()), it.mac))
+        });
+        unnamed.chain(named).collect()
     }
 
     /// A digest of each holding, by which [`Self::holdings_since`] finds the later ones.
@@ -163,15 +181,21 @@ fn digest((resource, holder): (&Resource, &Holder)) -> u64 {
 
 impl RoutingTable {
     /// Who last had each resource, as far as this table knows. It is to be compared with `backup`.
-    pub fn latest_holdings(&self, backup: &Config) -> Holdings {
-        let (mut all, edge) = (self.config.holdings(), &self.config.edge);
-        all.extend(edge_hosts(edge.tenants_vni, &self.announced));
-        // Hosts that have only moved to another VNI are the same hosts.
-        let vni = backup.edge.tenants_vni;
-        if edge.side(vni).is_none() && self.config.tenants.iter().all(|it| it.tenant.vni != vni) {
-            all.extend(edge_hosts(vni, &edge.routes));
-        }
+    pub fn latest_holdings(&self, backup: &Config, waiting: Option<&WaitingChange>) -> Holdings {
+        let mut all = self.holdings_in_force(backup);
+        waiting.inspect(|it| it.finish(&mut all, self, backup));
         self.left_out.iter().cloned().chain(all).collect()
+    }
+
+    fn holdings_in_force(&self, backup: &Config) -> Holdings {
+        let (mut all, edge) = (self.config.holdings(), &self.config.edge);
+        all.extend(edge_hosts(edge, &self.announced));
+        // Hosts that have only moved to another VNI are the same hosts.
+        let named = self.config.tenants.iter().map(|it| it.tenant.vni);
+        let used = BTreeSet::from_iter(named.chain(Side::ALL.map(|side| edge.vni(side))));
+        let moved = edge_hosts(&backup.edge, &edge.routes);
+        all.extend(moved.filter(|(it, _)| matches!(it, Resource::Hosts { vni, .. } if !used.contains(vni))));
+        all
     }
 
     /// These hosts have a route in this history, so it no longer matters whose they were in the last.
@@ -216,12 +240,25 @@ impl RoutingTable {
         let ports = self.steered_ports().filter_map(|(ServicePort(tenant, address), protocol, role)| {
             let port = ServicePort(*ids.get(&tenant)?, address);
             let is_listed = role == PortRole::Listed && listed.contains(&(port, protocol));
-            (!is_listed).then_some(FormerPort(port, protocol, None))
+            (!is_listed).then_some(FormerPort(port, protocol, None, false))
         });
         let vips = self.retired_vips.iter().copied().chain(self.config.vips.iter().map(|vip| vip.address));
         let mut knows = self.knows.clone();
         knows.insert(self.identity.history, self.configured);
-        Remains { knows, left_out: left_out.collect(), vips: vips.collect(), ports: ports.collect() }
+        let macs = self.config.macs_of_routes();
+        let inherited = |&RemovedRoute(vni, prefix, mac, tenant, shared_hop, noted): &_| {
+            let present = supernets(prefix.trunc()).find_map(|it| Some((it, *macs.get(&(vni, it))?)));
+            let wider = present.filter(|it| it.0 != prefix.trunc()).map(|(_, mac)| mac);
+            RemovedRoute(vni, prefix, mac, ids.get(&tenant).copied().flatten(), shared_hop, wider.or(noted))
+        };
+        let removed_routes = self.removed_routes.iter().map(inherited).collect();
+        Remains {
+            knows,
+            left_out: left_out.collect(),
+            vips: vips.collect(),
+            ports: ports.collect(),
+            removed_routes,
+        }
     }
 
     pub(crate) fn take_remains(&mut self, remains: &Remains) {
@@ -237,13 +274,39 @@ impl RoutingTable {
         self.retired_vips.extend(remains.vips.iter().filter(|&&vip| known.insert(vip)).take(room));
         self.former_ports.extend(&remains.ports);
         self.trim_former_ports();
+        inherit_removed_routes(&mut self.removed_routes, &remains.removed_routes);
         self.configured = self.version;
     }
 }
 
+/// Those that a restore has just cut may lie within one of the survivor's, and then have the same wider route.
+fn inherit_removed_routes(ours: &mut Vec<RemovedRoute>, theirs: &[RemovedRoute]) {
+    let entry =
+        |&RemovedRoute(vni, prefix, mac, .., wider): &RemovedRoute| ((vni, prefix.trunc(), mac), wider);
+    let noted = BTreeMap::from_iter(theirs.iter().map(entry));
+    ours.retain(|it| !noted.contains_key(&entry(it).0));
+    for RemovedRoute(vni, prefix, mac, .., wider) in ours.iter_mut() {
+        let around = supernets(prefix.trunc()).find_map(|it| noted.get(&(*vni, it, *mac)));
+        *wider = around.copied().flatten().or(*wider);
+    }
+    ours.extend(theirs);
+    ours.drain(..ours.len().saturating_sub(MAX_REMOVED_ROUTES));
+}
+
 impl Remains {
+    /// Forgets the half of its longest list that matters least.
+    pub fn halve(&mut self) {
+        let Self { left_out, vips, ports, removed_routes, .. } = self;
+        match left_out.len().max(vips.len()).max(ports.len()).max(removed_routes.len()) {
+            most if most == left_out.len() => left_out.truncate(most / 2),
+            most if most == vips.len() => drop(vips.drain(..most.div_ceil(2))),
+            most if most == ports.len() => drop(ports.drain(..most.div_ceil(2))),
+            most => drop(removed_routes.drain(..most.div_ceil(2))),
+        }
+    }
+
     /// For a tier that has flows already. To steer their ports in another way would remap them.
     pub fn without_ports(self) -> Self {
-        Self { knows: self.knows, left_out: self.left_out, ..Self::default() }
+        Self { vips: Vec::new(), ports: Vec::new(), ..self }
     }
 }

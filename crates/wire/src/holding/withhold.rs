@@ -1,15 +1,15 @@
 //! Takes out of a restored configuration what is no longer its holders'. Each step gives a line for all that it takes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use ipnet::IpNet;
 use prefix_trie::joint::JointPrefixMap;
 
 use super::{Holder, Holdings, Resource, services, supernets};
-use crate::config::{BackendState, PublicAddress, Route};
+use crate::config::{BackendState, PublicAddress, Route, VipId};
 use crate::removal::{ranges, without};
-use crate::tenant::{Changes, DEFAULT_NAME, Name, Tenant, TenantRoute};
+use crate::tenant::{Changes, Name, Tenant, TenantRoute};
 use crate::validate::MAX_PUBLIC_ADDRESSES;
 use crate::{Config, Side};
 
@@ -21,8 +21,9 @@ impl Config {
     /// since nobody can come by those but through the tier.
     pub fn withhold(&mut self, latest: &Holdings) -> Vec<String> {
         let ours = self.holdings();
+        let holder = |it: &Resource| latest.get(it).or_else(|| next_owner_of_address(it, &ours, latest));
         let has_changed_hands =
-            |it: &Resource| ours.get(it).zip(latest.get(it)).is_some_and(|(was, is)| !was.is(is));
+            |it: &Resource| ours.get(it).zip(holder(it)).is_some_and(|(was, is)| !was.is(is));
         let mut lines = Vec::new();
         for public in self.public.iter_mut().filter(|it| has_changed_hands(&Resource::Address(it.address))) {
             public.retired = true;
@@ -30,13 +31,15 @@ impl Config {
         }
         for at in 0..self.vips.len() {
             let vip = self.vips[at].clone();
-            let Some(service) = services(&vip).into_iter().find(has_changed_hands) else { continue };
+            let Some(next) = services(&vip).into_iter().find(has_changed_hands).and_then(|it| holder(&it))
+            else {
+                continue;
+            };
             // It may be the same service on new servers, so it stays open if the configuration has room for them.
-            self.vips[at].backends.clone_from(&latest[&service].backends);
+            self.vips[at].backends.clone_from(&next.backends);
             // Each of its protocols may have gone to another.
-            let is_whole =
-                services(&vip).iter().filter_map(|it| latest.get(it)).all(|it| it.is(&latest[&service]));
-            if is_whole && latest[&service].tenant == vip.tenant && self.validate_vips().is_ok() {
+            let is_whole = services(&vip).iter().filter_map(holder).all(|it| it.is(next));
+            if is_whole && next.tenant == vip.tenant && self.validate_vips().is_ok() {
                 lines.push(format!(
                     "withheld: the backends of {}, which keeps those that replaced them",
                     vip.id()
@@ -51,7 +54,28 @@ impl Config {
                 ));
             }
         }
+        lines.extend(self.drain_reused_backends(&ours, latest));
         lines.extend(self.cut_routes(&holes(&ours, latest)));
+        lines
+    }
+
+    /// A host has changed hands if it has ceased to serve its VIP, and has begun to serve one at another address or port.
+    fn drain_reused_backends(&mut self, ours: &Holdings, latest: &Holdings) -> Vec<String> {
+        let ([before, after], mut lines) = ([ours, latest].map(vips_by_host), Vec::new());
+        for vip in &mut self.vips {
+            let id = vip.id();
+            for backend in vip.backends.iter_mut().filter(|it| it.takes_new_connections()) {
+                let host = (vip.tenant.clone(), backend.address.ip());
+                let (Some(was), Some(is)) = (before.get(&host), after.get(&host)) else { continue };
+                if let Some(next) = is.difference(was).next().filter(|_| !is.contains(&id.address)) {
+                    backend.state = BackendState::Draining;
+                    lines.push(format!(
+                        "withheld: {} drains from {id}, since its host has gone to {next}",
+                        backend.address
+                    ));
+                }
+            }
+        }
         lines
     }
 
@@ -98,7 +122,8 @@ impl Config {
             kept.values_mut().for_each(|parts| parts.truncate(most * 3 / 4));
         }
         let line = |(route @ &(vni, prefix), holes): (_, &Vec<IpNet>)| {
-            let name = ours[&Resource::Hosts { vni, prefix }].tenant.as_deref().unwrap_or(DEFAULT_NAME);
+            let name =
+                ours[&Resource::Hosts { vni, prefix }].tenant.as_deref().unwrap_or("the backends' side");
             let holes =
                 IpNet::aggregate(holes).into_iter().map(|it| if it.contains(&prefix) { prefix } else { it });
             let holes = Vec::from_iter(holes.map(|it| it.to_string())).join(", ");
@@ -121,8 +146,8 @@ impl Config {
         config.edge.routes.clear();
         for route in &self.edge.routes {
             let parts = match route.side {
-                Side::Tenants => parts_of(self.edge.tenants_vni, route.prefix),
-                _ => vec![route.prefix],
+                Side::Outside => vec![route.prefix],
+                side => parts_of(self.edge.vni(side), route.prefix),
             };
             config.edge.routes.extend(parts.into_iter().map(|prefix| Route { prefix, ..route.clone() }));
         }
@@ -139,6 +164,32 @@ impl Config {
         config.tenants.apply(&changes);
         config
     }
+}
+
+/// A tenant that is given an address of its own gets every port of it, whether or not it puts a VIP there.
+pub(super) fn next_owner_of_address<'a>(
+    service: &Resource,
+    ours: &Holdings,
+    latest: &'a Holdings,
+) -> Option<&'a Holder> {
+    let Resource::Service(VipId { address: SocketAddr::V4(port), .. }) = service else { return None };
+    let address = Resource::Address(*port.ip());
+    let owner = latest.get(&address).filter(|it| it.tenant.is_some())?;
+    let is_new =
+        [service, &address].into_iter().filter_map(|it| ours.get(it)).all(|was| was.tenant != owner.tenant);
+    is_new.then_some(owner)
+}
+
+/// The VIPs from which each tenant's hosts take new connections.
+fn vips_by_host(holdings: &Holdings) -> BTreeMap<(Option<String>, IpAddr), BTreeSet<SocketAddr>> {
+    let mut hosts = BTreeMap::<_, BTreeSet<_>>::new();
+    for (resource, holder) in holdings {
+        let Resource::Service(vip) = resource else { continue };
+        for backend in &holder.backends {
+            hosts.entry((holder.tenant.clone(), backend.address.ip())).or_default().insert(vip.address);
+        }
+    }
+    hosts
 }
 
 fn routes_by_vni(holdings: &Holdings) -> BTreeMap<u32, JointPrefixMap<IpNet, &Holder>> {

@@ -32,6 +32,11 @@ impl Config {
 
     /// The prefixes that each tenant would lose, to another or to nobody. One that is removed loses 0.0.0.0/0, and ::/0 if it had an IPv6 route.
     pub fn hosts_lost_by(&self, changes: &Changes) -> Vec<Removal> {
+        self.hosts_lost_beside(changes, &self.edge.tenants_prefixes())
+    }
+
+    /// The same if the default tenant gets these prefixes in the same change.
+    pub fn hosts_lost_beside(&self, changes: &Changes, default: &[IpNet]) -> Vec<Removal> {
         let (old, mut new) = (&self.tenants, self.tenants.clone());
         new.apply(changes);
         let (mut lost, mut vnis) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
@@ -44,7 +49,8 @@ impl Config {
                 }
             }
         }
-        let [before, after] = [old, &new].map(|tenants| owners(&self.edge, tenants, &vnis));
+        let before = owners((self.edge.tenants_vni, &self.edge.tenants_prefixes()), old, &vnis);
+        let after = owners((self.edge.tenants_vni, default), &new, &vnis);
         for (before, after) in before.values().zip(after.values()) {
             hosts_lost(before, after)
                 .for_each(|(tenant, hosts)| lost.entry(tenant).or_default().extend(hosts));
@@ -63,9 +69,25 @@ impl Config {
         removals.collect()
     }
 
+    /// The default tenant's prefixes, if both they and a named tenant in their VNI have changed since `old`. Whose each host is
+    /// must then be judged by the two changes together.
+    pub fn prefixes_beside_tenants(&self, old: &Self) -> Option<Vec<IpNet>> {
+        let (vni, prefixes) = (self.edge.tenants_vni, self.edge.tenants_prefixes());
+        let mut changed = self
+            .tenants
+            .replaced_since(&old.tenants)
+            .filter(|[was, is]| was.map(|it| &it.tenant) != is.map(|it| &it.tenant));
+        let has_changed = vni == old.edge.tenants_vni && prefixes != old.edge.tenants_prefixes();
+        (has_changed && changed.any(|both| both.iter().flatten().any(|it| it.tenant.vni == vni)))
+            .then_some(prefixes)
+    }
+
     /// The ways in which going from `old` to this would end a tenant's flows, or refuse all its new ones.
     pub(crate) fn harms_to_tenants(&self, old: &Self) -> Vec<String> {
-        let lost = old.hosts_lost_by(&self.tenants.changes_since(&old.tenants));
+        let (changes, default) =
+            (self.tenants.changes_since(&old.tenants), self.prefixes_beside_tenants(old));
+        let lost = old.hosts_lost_beside(&changes, default.as_ref().unwrap_or(&old.edge.tenants_prefixes()));
+        let by_routes = if default.is_some() { Vec::new() } else { self.taken_by_edge_routes(&old.edge) };
         let ended = lost.into_iter().filter_map(|removal| {
             let Removal::Tenant { name, prefix, .. } = removal else { return None };
             let name = name.as_deref().unwrap_or(DEFAULT_NAME);
@@ -76,7 +98,7 @@ impl Config {
         });
         let known: BTreeSet<_> = old.unusable_tenants().collect();
         let unusable = self.unusable_tenants().filter(|line| !known.contains(line));
-        ended.chain(self.taken_by_edge_routes(&old.edge)).chain(unusable).collect()
+        ended.chain(by_routes).chain(unusable).collect()
     }
 
     /// A line for each prefix that a named tenant loses to a longer route of the default tenant.
@@ -102,7 +124,8 @@ impl Config {
         if names.is_empty() {
             return Vec::new();
         }
-        let [before, after] = [old, &self.edge].map(|edge| owners(edge, &self.tenants, &[vni].into()));
+        let [before, after] = [old, &self.edge]
+            .map(|edge| owners((edge.tenants_vni, &edge.tenants_prefixes()), &self.tenants, &[vni].into()));
         let taken =
             ranges(&before[&vni], &after[&vni]).filter(|&(_, was, is)| is.is_some_and(|is| is != was));
         let removals = taken.flat_map(|(prefixes, tenant, _)| {
@@ -143,6 +166,12 @@ impl Config {
     }
 }
 
+impl Edge {
+    fn tenants_prefixes(&self) -> Vec<IpNet> {
+        self.routes.iter().filter(|it| it.side == Side::Tenants).map(|it| it.prefix).collect()
+    }
+}
+
 /// The ranges of one VNI that change hands between two sets of routes, each with the tenant that loses it.
 fn hosts_lost(
     before: &JointPrefixMap<IpNet, TenantId>,
@@ -153,14 +182,13 @@ fn hosts_lost(
 
 /// For each of these VNIs, the tenant of each route.
 fn owners(
-    edge: &Edge,
+    (default_vni, default): (u32, &[IpNet]),
     tenants: &Tenants,
     vnis: &BTreeSet<u32>,
 ) -> BTreeMap<u32, JointPrefixMap<IpNet, TenantId>> {
     let mut owners: BTreeMap<_, _> = vnis.iter().map(|&vni| (vni, JointPrefixMap::new())).collect();
-    if let Some(owners) = owners.get_mut(&edge.tenants_vni) {
-        let routes = edge.routes.iter().filter(|route| route.side == Side::Tenants);
-        routes.for_each(|route| _ = owners.insert(route.prefix.trunc(), TenantId::DEFAULT));
+    if let Some(owners) = owners.get_mut(&default_vni) {
+        default.iter().for_each(|prefix| _ = owners.insert(prefix.trunc(), TenantId::DEFAULT));
     }
     for named in tenants.iter() {
         if let Some(owners) = owners.get_mut(&named.tenant.vni) {

@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use super::{Backend, Vip, VipId, VipName, VipProtocol};
-use crate::removal::{Removal, ended_protocols};
+use crate::removal::Removal;
+use crate::table::RoutingTable;
 use crate::tenant::DEFAULT_NAME;
 use crate::{Config, ConfigError, Side};
 
@@ -120,13 +121,18 @@ pub struct VipRemoval {
 }
 
 impl VipRemoval {
-    /// None if the name has another protocol than the VIP that takes those connections.
-    pub fn new(config: &Config, name: VipName, backends: Vec<SocketAddr>) -> Option<Self> {
+    /// None if the name has another protocol than the VIP that takes those connections. `config` is the one that was last asked for.
+    pub fn new(
+        table: &RoutingTable,
+        config: &Config,
+        name: VipName,
+        backends: Vec<SocketAddr>,
+    ) -> Option<Self> {
         let named = VipId { address: name.address, protocol: name.protocol.unwrap_or_default() };
         let mut removal = Self { vip: named, backends };
         let is_misnamed = removal.splits_a_vip(config);
         if config.vips.iter().any(|vip| vip.id() == named) {
-            removal.vip.protocol = ended_protocols(config, named);
+            removal.vip.protocol = table.ended_protocols(config, named);
         }
         (!is_misnamed).then_some(removal)
     }

@@ -6,24 +6,38 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::former_protocols::lone_vips;
 use super::service_ports::MAX_RETIRED_PORTS;
 use super::{ServicePort, VipProtocol};
-use crate::format::FIRST_TAGGED;
+use crate::Config;
+use crate::format::{FIRST_TAGGED, is_default};
 use crate::removal::Removal;
 use crate::table::RoutingTable;
-use crate::tenant::DEFAULT_NAME;
-use crate::{Config, TenantId};
 
-/// A port, its protocols, and the VIP from which it drains, unless its flows there have been ended.
+/// A port, its protocols, the VIP from which it drains unless its flows there have been ended, and whether it has since become
+/// [quiet](PortRole::Quiet).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct FormerPort(pub ServicePort, pub VipProtocol, pub Option<SocketAddr>);
+pub struct FormerPort(
+    pub ServicePort,
+    pub VipProtocol,
+    pub Option<SocketAddr>,
+    #[serde(default, skip_serializing_if = "is_default")] pub bool,
+);
+
+impl FormerPort {
+    /// However short `timeouts.udp` is, a backend may take a client to be reachable for two minutes (RFC 4787 REQ-5).
+    pub const CLIENT_IS_KEPT: Duration = Duration::from_secs(120);
+}
 
 /// Why a port's packets are steered like a backend's. If it has several roles, the last of these counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PortRole {
+    /// It was a backend's, which has no UDP flow left and has stopped sending to its former clients. So a failover loses none.
+    Quiet,
     /// It was a backend's, whose flows have been ended.
     Gone,
     /// Its backend was left out, and may still have flows.
@@ -40,11 +54,10 @@ impl RoutingTable {
 
     /// Those that have UDP, by their tenants' names, since another tier numbers its tenants differently.
     pub(crate) fn named_udp_ports(&self) -> impl Iterator<Item = (Option<String>, SocketAddr)> {
-        let named = self.config.tenants.iter().map(|it| (it.id, it.name.to_string()));
-        let names: BTreeMap<_, _> = named.chain([(TenantId::DEFAULT, DEFAULT_NAME.into())]).collect();
+        let names = self.config.tenant_names();
         self.steered_ports().filter(|it| it.1 != VipProtocol::Tcp).filter_map(
             move |(ServicePort(tenant, port), ..)| match tenant {
-                Some(id) => Some((Some(names.get(&id)?.clone()), port)),
+                Some(id) => Some((Some(names.get(&id)?.to_string()), port)),
                 None => Some((None, port)),
             },
         )
@@ -54,7 +67,7 @@ impl RoutingTable {
     pub fn lacked_udp_ports(&self, ports: &BTreeSet<(Option<String>, SocketAddr)>) -> Vec<FormerPort> {
         let former = |(name, port): &(Option<String>, SocketAddr)| {
             let tenant = self.config.tenant_named(name.as_deref())?;
-            Some(FormerPort(ServicePort(tenant, *port), VipProtocol::Udp, None))
+            Some(FormerPort(ServicePort(tenant, *port), VipProtocol::Udp, None, false))
         };
         ports.difference(&self.named_udp_ports().collect()).filter_map(former).collect()
     }
@@ -70,54 +83,82 @@ impl RoutingTable {
         });
         let role = if is_old { PortRole::Listed } else { PortRole::LeftOut };
         let retired = self.retired_ports.iter().map(move |&port| (port, VipProtocol::Both, role));
-        let former = self.former_ports.iter().map(|&FormerPort(port, protocol, vip)| {
-            (port, protocol, vip.map_or(PortRole::Gone, |_| PortRole::LeftOut))
+        let former = self.former_ports.iter().map(|&FormerPort(port, protocol, vip, is_quiet)| {
+            let role = vip.map_or(PortRole::Gone, |_| PortRole::LeftOut);
+            (port, protocol, if is_quiet { PortRole::Quiet } else { role })
         });
         listed.chain(retired).chain(former)
     }
 
     /// Remembers the backends' ports that only the `old` configuration has. Gives a removal for each port that is now steered
-    /// in another way.
+    /// in another way, or that now only answers.
     pub(crate) fn keep_former_ports(&mut self, old: &Config) -> Vec<Removal> {
         if old.vips == self.config.vips {
             return Vec::new();
         }
-        let before = self.protocols_by_port(old);
+        let before = self.roles(old);
         let (was, is) = (old.backend_ports(), self.config.backend_ports());
-        let left = was.difference(&is).map(|&(port, vip)| FormerPort(port, vip.protocol, Some(vip.address)));
+        let left =
+            was.difference(&is).map(|&(port, vip)| FormerPort(port, vip.protocol, Some(vip.address), false));
         self.former_ports.extend(left);
-        self.trim_former_ports();
-        let after = self.protocols_by_port(&self.config);
-        let ports: BTreeSet<_> = before.keys().chain(after.keys()).collect();
+        let forgotten = self.trim_former_ports();
+        let after = self.roles(&self.config);
+        // The answers of such a backend would leave by the NAT. But another tenant's may have its address at that VIP by now.
+        let listed = self.config.vips.iter().flat_map(|vip| vip.backends.iter().map(|it| vip.id_of(it)));
+        let listed = BTreeSet::from_iter(listed.map(|it| (it.vip.address, it.address, it.vip.protocol)));
+        let mut ended = Vec::new();
+        for FormerPort(port @ ServicePort(_, backend), protocol, vip, ..) in forgotten {
+            let Some(vip) = vip else { continue };
+            let is_listed =
+                |one| [one, VipProtocol::Both].iter().any(|&it| listed.contains(&(vip, backend, it)));
+            let lost = protocol.singles().filter(|&one| !after.contains_key(&(port, one)) && !is_listed(one));
+            ended.extend(lost.reduce(VipProtocol::union).map(|protocol| Removal::Backend {
+                vip,
+                backend,
+                protocol,
+            }));
+        }
+        let ports: BTreeSet<_> = before.keys().chain(after.keys()).map(|(port, _)| port).collect();
         let removal = |&port: &ServicePort| {
-            let has = |ports: &BTreeMap<_, VipProtocol>, one| {
-                ports.get(&port).is_some_and(|&it| it.union(one) == it)
-            };
-            let changed = [VipProtocol::Tcp, VipProtocol::Udp]
-                .into_iter()
-                .filter(|&it| has(&before, it) != has(&after, it));
+            let changed = VipProtocol::Both.singles().filter(|&one| {
+                let [was, is] = [&before, &after].map(|roles| roles.get(&(port, one)));
+                was.is_some() != is.is_some() || was != is && is == Some(&PortRole::Listed)
+            });
             Some(Removal::SourcePort(port, changed.reduce(VipProtocol::union)?))
         };
-        ports.into_iter().filter_map(removal).collect()
+        ports.into_iter().filter_map(removal).chain(ended).collect()
     }
 
-    fn protocols_by_port(&self, config: &Config) -> BTreeMap<ServicePort, VipProtocol> {
+    fn roles(&self, config: &Config) -> BTreeMap<(ServicePort, VipProtocol), PortRole> {
         let mut ports = BTreeMap::new();
-        for (port, protocol, _) in self.steered_ports_under(config) {
-            ports.entry(port).and_modify(|it| *it = protocol.union(*it)).or_insert(protocol);
+        for (port, protocol, role) in self.steered_ports_under(config) {
+            for one in protocol.singles() {
+                ports.entry((port, one)).and_modify(|it| *it = role.max(*it)).or_insert(role);
+            }
         }
         ports
     }
 
     /// Drops the older of two like entries. Beyond the limit it drops the oldest, and first those that no longer drain.
-    pub(crate) fn trim_former_ports(&mut self) {
+    /// Those that do drain are taken from the networks that have the most, and are returned.
+    pub(crate) fn trim_former_ports(&mut self) -> Vec<FormerPort> {
         let (ports, mut seen) = (&mut self.former_ports, BTreeSet::new());
         ports.reverse();
-        ports.retain(|&it| seen.insert(it));
+        ports.retain(|&FormerPort(port, protocol, vip, _)| seen.insert((port, protocol, vip)));
         ports.reverse();
         let excess = ports.len().saturating_sub(MAX_RETIRED_PORTS);
         ports.extract_if(.., |it| it.2.is_none()).take(excess).for_each(drop);
-        ports.drain(..ports.len().saturating_sub(MAX_RETIRED_PORTS));
+        // Each goes by how many newer ones its network has.
+        let mut counts = BTreeMap::new();
+        let newest_first = ports.drain(..).rev().enumerate();
+        let mut ranked = Vec::from_iter(newest_first.map(|(age, port)| {
+            (*counts.entry(port.0.0).and_modify(|newer| *newer += 1).or_insert(0_usize), age, port)
+        }));
+        ranked.sort_unstable();
+        let forgotten = ranked.split_off(ranked.len().min(MAX_RETIRED_PORTS));
+        ranked.sort_unstable_by_key(|&(_, age, _)| std::cmp::Reverse(age));
+        ports.extend(ranked.into_iter().map(|(.., port)| port));
+        forgotten.into_iter().map(|(.., port)| port).collect()
     }
 
     /// Notes which of them have no flows left after these removals.
@@ -131,7 +172,7 @@ impl RoutingTable {
             };
             ended.extend(protocol.each().iter().map(|&protocol| (vip, backend, protocol)));
         }
-        for FormerPort(ServicePort(_, backend), protocol, vip) in &mut self.former_ports {
+        for FormerPort(ServicePort(_, backend), protocol, vip, _) in &mut self.former_ports {
             let has_ended =
                 |vip, one| [None, Some(*backend)].iter().any(|&it| ended.contains(&(vip, it, one)));
             vip.take_if(|&mut vip| protocol.each().iter().all(|&one| has_ended(vip, one)));
@@ -142,7 +183,8 @@ impl RoutingTable {
     pub(crate) fn keep_other_protocols(&mut self) {
         let narrow =
             self.config.backend_ports().into_iter().filter(|(_, vip)| vip.protocol != VipProtocol::Both);
-        let ports = narrow.map(|(port, vip)| FormerPort(port, VipProtocol::Both, Some(vip.address)));
+        let ports = narrow.map(|(port, vip)| FormerPort(port, VipProtocol::Both, Some(vip.address), false));
         self.former_ports.extend(ports.take(MAX_RETIRED_PORTS));
+        self.narrowed_vips = lone_vips(&self.config).collect();
     }
 }

@@ -1,7 +1,9 @@
 //! The load balancer's part of the configuration: VIPs, their backends and their health checks.
 
+mod announce;
 mod edit;
 mod former_ports;
+mod former_protocols;
 mod name;
 mod service_ports;
 mod taken_ports;
@@ -21,7 +23,7 @@ pub use self::edit::{Patch, VipEdit, VipRemoval, apply_patch};
 pub use self::former_ports::{FormerPort, PortRole};
 pub use self::name::VipName;
 pub use self::service_ports::{FIRST_EPHEMERAL_PORT, ServicePort};
-pub use self::taken_ports::TakenPort;
+pub use self::taken_ports::TakenPorts;
 pub use self::watch::{BackendStatus, CheckOrder, CheckResult, VipNews, VipStatus};
 use crate::Config;
 use crate::format::is_default;
@@ -130,6 +132,10 @@ pub enum VipProtocol {
 impl VipProtocol {
     pub fn union(self, other: Self) -> Self {
         if self == other { self } else { Self::Both }
+    }
+
+    fn singles(self) -> impl Iterator<Item = Self> {
+        [Self::Tcp, Self::Udp].into_iter().filter(move |&one| self.union(one) == self)
     }
 
     pub fn each(self) -> &'static [Protocol] {

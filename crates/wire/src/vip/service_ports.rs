@@ -4,7 +4,7 @@
 //! packet's source alone. On `edge.backends_vni` every port below [`FIRST_EPHEMERAL_PORT`] answers for a VIP, so ordinary
 //! backends can come and go without the switches' knowledge. Any other port must be listed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
@@ -35,6 +35,11 @@ impl Config {
             Some(DEFAULT_NAME) => Some(Some(TenantId::DEFAULT)),
             Some(name) => self.tenants.get(name).map(|named| Some(named.id)),
         }
+    }
+
+    pub(super) fn tenant_names(&self) -> BTreeMap<TenantId, &str> {
+        let named = self.tenants.iter().map(|it| (it.id, it.name.as_str()));
+        named.chain([(TenantId::DEFAULT, DEFAULT_NAME)]).collect()
     }
 
     /// Those of the backends that are not gone, and of their health checks, with the protocols in which they answer.
@@ -71,34 +76,6 @@ impl Config {
         ports
     }
 
-    /// Makes this the first step of a change from `old` to `wanted`. A new backend whose packets the switches could not yet steer
-    /// is listed as draining, and its VIP is otherwise left as it was. Returns whether there is such a backend.
-    pub fn announce_backends(&mut self, old: &Self, wanted: &Self) -> bool {
-        let in_pool = wanted.vips_in_pool();
-        let in_use: BTreeSet<_> =
-            old.vips.iter().flat_map(|vip| serving(vip).map(|it| (vip.address, it))).collect();
-        let mut has_announced = false;
-        for vip in &wanted.vips {
-            let is_new = |backend: &SocketAddr| {
-                (must_be_listed(vip, *backend) || in_pool.contains(&vip.address))
-                    && !in_use.contains(&(vip.address, *backend))
-            };
-            let new: BTreeSet<_> = serving(vip).filter(is_new).collect();
-            if !new.is_empty() {
-                let was = old.vips.iter().find(|it| it.overlaps(vip)).cloned();
-                let mut step = was.unwrap_or_else(|| Vip { backends: Vec::new(), ..vip.clone() });
-                step.backends.retain(|backend| !new.contains(&backend.address));
-                step.backends.extend(
-                    new.iter().map(|&it| Backend { state: BackendState::Draining, ..Backend::new(it, 1) }),
-                );
-                self.vips.retain(|it| !it.overlaps(vip) && !it.overlaps(&step));
-                self.vips.push(step);
-                has_announced = true;
-            }
-        }
-        has_announced
-    }
-
     /// Whether a switch steers every packet of a VIP as it would under `other`.
     pub fn steers_vips_like(&self, other: &Self) -> bool {
         self.service_ports() == other.service_ports() && self.vips_in_pool() == other.vips_in_pool()
@@ -118,8 +95,4 @@ fn is_present(backend: &Backend) -> bool {
 
 pub(super) fn must_be_listed(vip: &Vip, port: SocketAddr) -> bool {
     vip.tenant.is_some() || port.port() >= FIRST_EPHEMERAL_PORT
-}
-
-fn serving(vip: &Vip) -> impl Iterator<Item = SocketAddr> {
-    vip.backends.iter().filter(|it| it.takes_new_connections()).map(|it| it.address)
 }

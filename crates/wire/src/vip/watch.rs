@@ -53,6 +53,8 @@ pub enum VipNews {
     Checked(Vec<(BackendId, CheckResult)>),
     /// For each [held port](crate::table::RoutingTable::held_ports) of its slots, whether that can be released.
     HeldPorts(Vec<(std::net::SocketAddrV4, bool)>),
+    /// The [former ports](super::FormerPort) of which it has seen a balanced UDP flow or stream since its last such report.
+    Streaming(Vec<std::net::SocketAddrV4>),
     /// The flows that it has opened, and the packets that it has refused, since its last such report.
     Counted {
         opened: Vec<(BackendId, u64)>,

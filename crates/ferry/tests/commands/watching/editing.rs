@@ -88,9 +88,7 @@ fn a_port_is_not_taken_for_free_while_its_slot_cannot_be_searched() {
     scene.shell.fails(&forward, 2, "would be ended");
 }
 
-// Known issue: journal/bugs/health-port-ends-flow.md
 #[test]
-#[should_panic(expected = "the health check took the port")]
 fn a_port_that_has_a_translated_flow_becomes_a_health_port_only_by_force() {
     let (scene, host) = (Scene::new(""), tenant(1));
     scene.shell.ok(&format!("vip add 198.51.100.9:99/udp {}:99 --tenant default", host.ip()));
@@ -99,10 +97,8 @@ fn a_port_that_has_a_translated_flow_becomes_a_health_port_only_by_force() {
     assert!(!scene.shell.command(&line).output().unwrap().status.success(), "the health check took the port");
 }
 
-// Known issue: journal/bugs/crowded-search.md
 /// The search keeps the findings of the first slots, so it misses most of these flows, and one is enough.
 #[test]
-#[should_panic(expected = "the search missed the flow")]
 fn many_balanced_flows_do_not_hide_the_translated_one_that_a_new_backend_would_end() {
     let (scene, host) = (Scene::new(""), tenant(1));
     let busy = "198.51.100.8:99";
@@ -120,10 +116,8 @@ fn many_balanced_flows_do_not_hide_the_translated_one_that_a_new_backend_would_e
     }
 }
 
-// Known issue: journal/bugs/many-backends.md
 /// A search for each backend takes four million queries, which no machine answers in time.
 #[test]
-#[should_panic(expected = "no leader answered")]
 fn a_tenants_vip_with_many_backends_needs_no_force() {
     let scene = Scene::new("slots = 4096");
     scene.hosts.open(tenant(2000));

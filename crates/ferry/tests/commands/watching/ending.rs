@@ -99,3 +99,22 @@ fn idle_flows_end_when_their_backend_is_gone_or_their_route_is_removed() {
     assert_eq!(scene.count("--limit 0"), others);
     eventually("the NAT log says why", || scene.nat_log_has(r#""cause":"route_removed""#) == 1);
 }
+
+#[test]
+fn every_flow_that_has_carried_a_packet_is_logged_though_its_instance_is_killed() {
+    let scene = Scene::new("");
+    let signal_instances = |signal| {
+        let names = scene.layout.processes().map(|process| process.to_string());
+        names.filter(|name| name.starts_with("instance")).for_each(|name| scene.signal(&name, signal));
+    };
+    // Nothing can be written while a file is in the folder's place.
+    let folder = scene.file("nat");
+    while std::fs::remove_dir_all(&folder).and_then(|()| std::fs::write(&folder, "")).is_err() {}
+    let ports = Vec::from_iter((0..50).map(|number| scene.hosts.open(tenant(number))));
+    signal_instances(Signal::SIGSTOP);
+    std::fs::remove_file(&folder).and_then(|()| std::fs::create_dir_all(&folder)).unwrap();
+    signal_instances(Signal::SIGKILL);
+    eventually("the NAT log has every flow", || {
+        ports.iter().all(|port| scene.nat_log_has(&format!(r#""mapping":"{port}""#)) > 0)
+    });
+}

@@ -126,6 +126,7 @@ impl<S: Socket> Egress<S> {
             let dropped = path.queue.drop_if_full(self.link_time);
             if dropped > 0 {
                 self.dropped += dropped as u64;
+                path.socket.iter_mut().for_each(S::forget_first);
                 if !path.socket.as_ref().is_some_and(S::awaits_neighbour) {
                     machine.handle_full_link(now, id.via);
                 }
@@ -237,7 +238,10 @@ impl<S: Socket> Egress<S> {
 
     /// Drops all that waits. It is of flows that have ended with the worker's life.
     pub fn end_life(&mut self) {
-        self.paths.values_mut().for_each(|path| path.queue = Queue::default());
+        for path in self.paths.values_mut() {
+            path.queue = Queue::default();
+            path.socket.iter_mut().for_each(S::forget_first);
+        }
     }
 
     /// Closes the paths that have not been used since the last call.

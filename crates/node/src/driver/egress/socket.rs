@@ -38,6 +38,9 @@ pub trait Socket: Sized {
     /// See [`Udp::doubt_neighbour`].
     fn doubt_neighbour(&mut self);
 
+    /// See [`Udp::forget_first`].
+    fn forget_first(&mut self);
+
     /// See [`Udp::awaits_neighbour`].
     fn awaits_neighbour(&self) -> bool {
         false
@@ -91,6 +94,10 @@ impl Socket for PathSocket {
 
     fn doubt_neighbour(&mut self) {
         self.udp.doubt_neighbour();
+    }
+
+    fn forget_first(&mut self) {
+        self.udp.forget_first();
     }
 
     fn awaits_neighbour(&self) -> bool {

@@ -1,7 +1,7 @@
 //! The egress on a link that has a rate, with a clock that the test moves.
 
 use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
@@ -10,7 +10,7 @@ use ferry_wire::NodeId;
 use ferry_wire::message::Message;
 
 use super::*;
-use crate::sys::Neighbour;
+use crate::sys::{Neighbour, Progress, Sent};
 
 const TURN: Duration = Duration::from_millis(1);
 const PACKET_BYTES: usize = 1000;
@@ -32,6 +32,20 @@ struct Host {
     device: RefCell<VecDeque<(usize, u32)>>,
     /// How many of those each socket has.
     queued: RefCell<Vec<usize>>,
+    /// Whether they wait for a link address instead.
+    lacks_address: Cell<bool>,
+    /// The sockets that have a timestamp to read.
+    timestamps: RefCell<BTreeSet<usize>>,
+}
+
+impl Progress for (&Host, usize) {
+    fn is_drained(&self) -> bool {
+        self.0.queued.borrow()[self.1] == 0
+    }
+
+    fn take_timestamps(&self) -> bool {
+        self.0.timestamps.borrow_mut().remove(&self.1)
+    }
 }
 
 struct Fake(Rc<Host>, usize, Neighbour);
@@ -56,15 +70,24 @@ impl Socket for Fake {
         _: &mut UdpCounts,
     ) -> Vec<usize> {
         let (Self(host, socket, neighbour), datagrams) = (self, Vec::from_iter(datagrams));
-        let queued = &mut host.queued.borrow_mut()[*socket];
-        let room = neighbour.allowance(|| *queued == 0).min(SOCKET_PACKETS - *queued);
-        let taken = if may_send() { datagrams.len().min(room) } else { 0 };
-        if taken > 0 && *neighbour == Neighbour::Unknown {
-            *neighbour = Neighbour::Tried;
-        }
-        let number = |it: &Outgoing| u32::from_be_bytes(*it.parts[1].first_chunk().unwrap());
-        host.device.borrow_mut().extend(datagrams[..taken].iter().map(|it| (*socket, number(it))));
-        *queued += taken;
+        let send = |datagram: &Outgoing, asks_for_timestamp: bool| {
+            let queued = &mut host.queued.borrow_mut()[*socket];
+            if *queued == SOCKET_PACKETS || !may_send() {
+                return Sent::Refused;
+            }
+            *queued += 1;
+            let number = u32::from_be_bytes(*datagram.parts[1].first_chunk().unwrap());
+            host.device.borrow_mut().push_back((*socket, number));
+            if asks_for_timestamp && !host.lacks_address.get() {
+                host.timestamps.borrow_mut().insert(*socket);
+            }
+            Sent::Taken
+        };
+        let is_taken = |datagram: &&Outgoing| match neighbour {
+            Neighbour::Known => matches!(send(datagram, false), Sent::Taken),
+            _ => neighbour.try_first(&(&**host, *socket), || send(datagram, true)),
+        };
+        let taken = datagrams.iter().take_while(is_taken).count();
         host.now.set(host.now.get() + host.freeze.take());
         (taken..datagrams.len()).collect()
     }
@@ -74,11 +97,15 @@ impl Socket for Fake {
     }
 
     fn doubt_neighbour(&mut self) {
-        self.2 = Neighbour::Unknown;
+        self.2.doubt();
+    }
+
+    fn forget_first(&mut self) {
+        self.2.forget_first();
     }
 
     fn awaits_neighbour(&self) -> bool {
-        self.2 != Neighbour::Known
+        self.2.is_awaited()
     }
 }
 
@@ -382,6 +409,7 @@ fn given_during_arp(descriptors: usize) -> usize {
     bench.host.descriptors.set(descriptors);
     bench.keep_losing_neighbours();
     bench.run(TURN, 1).link_packets = 0;
+    bench.host.lacks_address.set(true);
     bench.run(ms(100), 1).host.device.borrow().len()
 }
 
@@ -397,10 +425,8 @@ fn so_it_is_for_a_path_with_no_socket_of_its_own() {
     assert_eq!(given_during_arp(0), 1, "the kernel may drop them");
 }
 
-// Known issue: journal/bugs/neighbour-churn.md
 /// Another sender's queue delays each packet by up to 20 ms.
 #[test]
-#[should_panic(expected = "starved by a notice every 10 ms")]
 fn notices_about_other_neighbours_do_not_starve_a_path_on_a_shared_link() {
     for every in [250, 10] {
         let (mut bench, mut turns) = (Bench::new(&[0]), (0..every).cycle());
@@ -410,5 +436,51 @@ fn notices_about_other_neighbours_do_not_starve_a_path_on_a_shared_link() {
             bench.run(TURN, 1);
         }
         assert_eq!(bench.egress.dropped, 0, "starved by a notice every {every} ms");
+    }
+}
+
+#[test]
+fn nor_do_they_take_any_of_a_links_rate() {
+    let mut bench = Bench::new(&[0]);
+    bench.egress.has_lost_a_neighbour = Box::new(|| true);
+    assert_eq!(bench.run(ms(1000), 100).arrived, 1000 * LINK_PACKETS);
+}
+
+/// Ten packets wait for ARP, the first of them in the kernel too.
+fn awaiting_arp() -> Bench {
+    let (mut bench, mut has_lost) = (Bench::new(&[0]), true);
+    bench.egress.has_lost_a_neighbour = Box::new(move || std::mem::take(&mut has_lost));
+    bench.link_packets = 0;
+    bench.host.lacks_address.set(true);
+    bench.run(ms(10), 1);
+    bench
+}
+
+fn answer_arp(bench: &mut Bench) -> &mut Bench {
+    bench.link_packets = LINK_PACKETS;
+    bench.host.lacks_address.set(false);
+    bench.host.timestamps.borrow_mut().extend(bench.host.device.borrow().iter().map(|&(socket, _)| socket));
+    bench
+}
+
+#[test]
+fn a_packet_that_the_kernel_discards_for_want_of_an_address_is_sent_again_and_leaves_once() {
+    let mut bench = awaiting_arp();
+    for _ in 0..3 {
+        // The kernel's notice of this comes later than its discarding, and here never.
+        assert!(matches!(bench.host.device.take().make_contiguous(), [(_, 0)]));
+        bench.host.queued.borrow_mut().fill(0);
+        bench.run(ms(10), 1);
+    }
+    answer_arp(&mut bench).loses_nothing();
+}
+
+#[test]
+fn the_departure_of_a_packet_that_the_worker_has_dropped_is_not_taken_for_the_next_ones() {
+    let drops: [fn(&mut Bench); 2] = [|bench| bench.egress.end_life(), |bench| _ = bench.run(ms(7000), 0)];
+    for drop_all in drops {
+        let mut bench = awaiting_arp();
+        drop_all(&mut bench);
+        assert_eq!(answer_arp(&mut bench).give(5).run(ms(10), 0).arrived, 1 + 5);
     }
 }

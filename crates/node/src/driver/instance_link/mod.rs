@@ -8,7 +8,8 @@
 //! ```
 //!
 //! A whole that exceeds the MTU is cut into equal pieces, which make one trip through each kernel (GSO and GRO).
-//! Only the parts are authenticated. Whoever forges the rest can lose a bundle, which its link retransmits, and nothing else.
+//! Only the parts are authenticated. The number is random, so only somebody who has seen a piece can forge another of that
+//! whole. That loses its bundles, which their links retransmit, and nothing else.
 //!
 //! # Invariants
 //!
@@ -44,7 +45,6 @@ const BATCH: usize = 32;
 pub(super) struct Joiner {
     parts: Vec<Part>,
     whole: Vec<u8>,
-    wholes: u32,
     joined: Datagrams<SocketAddr>,
 }
 
@@ -76,13 +76,13 @@ impl Joiner {
             {
                 continue;
             }
-            self.wholes = self.wholes.wrapping_add(1);
+            let number: [u8; NUMBER_BYTES] = rand::random();
             // `Piece::all` leaves room for a payload's header, which these lack, as they do a seal.
             let room = relay.payload_bytes + seal::OVERHEAD + HEADER_BYTES - 1 - NUMBER_BYTES;
             for piece in Piece::all(self.whole.len(), room) {
                 self.joined.push(relay.address, |out| {
                     out.push(JOINED);
-                    out.extend(self.wholes.to_le_bytes());
+                    out.extend(number);
                     piece.write_share(&self.whole, out);
                 });
             }

@@ -102,10 +102,8 @@ fn a_worker_that_stands_still_fills_only_its_own_mailbox() {
     assert_eq!((workers[0].drops, got.len(), got.last()), (41, 560, Some(&(2, vec![8; 60]))));
 }
 
-// Known issue: journal/bugs/unauthenticated-envelope.md
 /// The forged piece takes no key: only the switch's address, and the number of its next datagram.
 #[test]
-#[should_panic(expected = "a forged piece spoilt the switch's datagram")]
 fn a_forged_piece_changes_nothing() {
     let sealed = vec![(1, vec![7; 2000])];
     let mut pieces = join(&sealed, 1500);
@@ -115,4 +113,15 @@ fn a_forged_piece_changes_nothing() {
         deliver(&mut instance(), pieces).contains(&sealed[0]),
         "a forged piece spoilt the switch's datagram"
     );
+}
+
+// Known issue: journal/bugs/unauthenticated-envelope.md
+#[test]
+#[should_panic(expected = "a forged piece spoilt the switch's datagram")]
+fn nor_does_one_whose_forger_has_seen_the_first() {
+    let sealed = vec![(1, vec![7; 2000])];
+    let mut pieces = join(&sealed, 1500);
+    pieces.insert(1, pieces[0].clone());
+    *pieces[1].last_mut().unwrap() = 0;
+    assert!(deliver(&mut instance(), pieces) == sealed, "a forged piece spoilt the switch's datagram");
 }

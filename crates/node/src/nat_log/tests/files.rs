@@ -118,6 +118,35 @@ fn another_tiers_files_neither_end_a_flow_nor_cover_a_gap() {
     }
 }
 
+#[test]
+fn nor_do_those_of_a_new_tier_that_was_founded_after_the_last_copy() {
+    let (east, west) = (files_of_tier(1, 1, false, &[(10, opened(1))]), files_of_tier(2, 1000, false, &[]));
+    assert_eq!(ask(&[&east[0], &east[1], &west[0], &west[1]], 1500), "1 10.. Unknown, gap 901..1500");
+}
+
+#[test]
+fn nor_do_those_of_a_tier_that_was_restored_beside_its_original() {
+    let (east, identity) =
+        (files_of_tier(1, 1, false, &[(10, opened(1))]), Identity { history: 9, ..Identity::at_founding(1) });
+    let took = Entry::Took { identity, epoch: Epoch(5), slots: vec![SLOT], inherited: true };
+    let drill = file(&[(50, took.clone()), (900, Entry::Alive)]);
+    assert_eq!(ask(&[&east[0], &east[1], &drill], 500), "1 10.. Unknown");
+    let after_the_last_copy = file(&[(1000, took), (1900, Entry::Alive)]);
+    assert!(ask(&[&east[0], &east[1], &after_the_last_copy], 1500).contains("gap"));
+}
+
+#[test]
+fn nor_does_another_tiers_file_that_spans_its_restore() {
+    let east = files_of_tier(1, 1, false, &[(10, opened(1))]);
+    let took = |history, epoch| {
+        let identity = Identity { history, ..Identity::at_founding(2) };
+        Entry::Took { identity, epoch: Epoch(epoch), slots: vec![SLOT], inherited: true }
+    };
+    let west = |at: u64| file(&[(at, took(2, 1)), (at + 50, took(3, 5)), (at + 800, Entry::Alive)]);
+    assert_eq!(ask(&[&east[0], &east[1], &west(50)], 500), "1 10.. Unknown");
+    assert!(ask(&[&east[0], &east[1], &west(1000)], 1500).contains("gap"));
+}
+
 /// Not even root can read a folder whose path is too long.
 #[test]
 fn a_folder_that_cannot_be_read_does_not_hide_the_others() {

@@ -3,14 +3,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ferry_wire::message::MAX_SILENT_NEXT_HOPS;
-use ferry_wire::{Owner, WorkerId};
+use ferry_wire::{Owner, Side, Time, WorkerId};
 
+use super::routes::RouteIndex;
 use crate::coordinator::state::ClusterState;
 
 /// A warning names no more next hops than this.
 const MOST_NAMED: usize = 4;
+/// Workers notice the death of a next hop within this time of each other,
+const NOTICED_WITHIN: Duration = Duration::from_secs(5);
+/// and this much more for each next hop that there is, since they probe them in turn.
+const NOTICED_WITHIN_EACH: Duration = Duration::from_millis(10);
+/// A next hop that has answered nobody for this long has no connections left to protect, and bars no instance.
+const OUTAGE_LASTS: Duration = Duration::from_mins(5);
 
 /// Each worker's last report of its next hops.
 #[derive(Default)]
@@ -23,20 +31,49 @@ struct Report {
     /// Those that are silent, or that ration their answers.
     sparing: Vec<SocketAddr>,
     late: Vec<SocketAddr>,
+    at: Time,
+    /// For each of `silent`, when it was first listed.
+    silent_since: Vec<Time>,
+    /// For each of `sparing`, when the last report came that left it out.
+    answered_at: Vec<Option<Time>>,
+}
+
+impl Report {
+    fn silent_since(&self, via: SocketAddr) -> Option<Time> {
+        Some(self.silent_since[self.silent.binary_search(&via).ok()?])
+    }
+
+    fn answered_at(&self, via: SocketAddr) -> Option<Time> {
+        match self.sparing.binary_search(&via) {
+            Ok(position) => self.answered_at[position],
+            Err(_) => is_left_out(via, &self.sparing).then_some(self.at),
+        }
+    }
 }
 
 impl Echoes {
     pub fn handle_report(
         &mut self,
+        now: Time,
         from: Owner,
         silent: &[SocketAddr],
         sparing: &[SocketAddr],
         late: &[SocketAddr],
     ) {
-        self.0.insert(
-            from.worker,
-            Report { from, silent: silent.into(), sparing: sparing.into(), late: late.into() },
-        );
+        let last = self.0.get(&from.worker).filter(|last| last.from == from);
+        let report = Report {
+            from,
+            silent: silent.into(),
+            sparing: sparing.into(),
+            late: late.into(),
+            at: now,
+            silent_since: silent
+                .iter()
+                .map(|&via| last.and_then(|it| it.silent_since(via)).unwrap_or(now))
+                .collect(),
+            answered_at: sparing.iter().map(|&via| last?.answered_at(via)).collect(),
+        };
+        self.0.insert(from.worker, report);
     }
 
     /// Whether this life of a worker has reported. Its first report waits until it knows of every next hop.
@@ -49,12 +86,37 @@ impl Echoes {
         self.reports(workers).flat_map(|report| &report.silent).copied().collect()
     }
 
+    /// Whether none of these workers finds a next hop silent.
+    pub fn answers_all(&self, via: SocketAddr, workers: &[Owner]) -> bool {
+        self.reports(workers).all(|report| is_left_out(via, &report.silent))
+    }
+
     /// Whether a next hop answers one of these workers, and has answers to spare. One that rations them may leave
-    /// another worker without any, and still carry its packets. A full list says nothing of those beyond its last.
+    /// another worker without any, and still carry its packets.
     pub fn answers(&self, via: SocketAddr, workers: &[Owner]) -> bool {
-        self.reports(workers).any(|Report { sparing, .. }| {
-            sparing.binary_search(&via).is_err_and(|position| position < MAX_SILENT_NEXT_HOPS)
-        })
+        self.reports(workers).any(|report| is_left_out(via, &report.sparing))
+    }
+
+    /// When a next hop was last known to answer one of these workers, unless that is long ago.
+    pub fn answered_at(&self, now: Time, via: SocketAddr, workers: &[Owner]) -> Option<Time> {
+        let last = self.reports(workers).filter_map(|report| report.answered_at(via)).max();
+        last.filter(|&last| now - last < OUTAGE_LASTS)
+    }
+
+    /// Whether one of these workers has found a next hop silent since well before it last answered another. If so it was
+    /// being ignored, and has not just noticed an outage sooner.
+    pub fn was_silent_before(
+        &self,
+        answered_at: Time,
+        via: SocketAddr,
+        workers: &[Owner],
+        routes: &RouteIndex,
+    ) -> bool {
+        let next_hops: usize = Side::ALL.into_iter().map(|side| routes.next_hops(side).len()).sum();
+        let margin = NOTICED_WITHIN + NOTICED_WITHIN_EACH * next_hops as u32;
+        self.reports(workers)
+            .filter_map(|report| report.silent_since(via))
+            .any(|since| since + margin <= answered_at)
     }
 
     /// What an operator should know before slots move, if a next hop always answers some slot's owner too late for a hold.
@@ -75,4 +137,9 @@ impl Echoes {
     fn reports(&self, workers: &[Owner]) -> impl Iterator<Item = &Report> {
         workers.iter().filter_map(|&owner| self.0.get(&owner.worker).filter(|report| report.from == owner))
     }
+}
+
+/// A full list says nothing of the next hops beyond its last.
+fn is_left_out(via: SocketAddr, list: &[SocketAddr]) -> bool {
+    list.binary_search(&via).is_err_and(|position| position < MAX_SILENT_NEXT_HOPS)
 }

@@ -15,7 +15,7 @@ use ferry_wire::{NodeId, Owner, Time, WorkerId};
 use super::{Contact, FailureDetector};
 use crate::coordinator::state::ClusterState;
 use crate::outage::{Census, Sighting};
-use crate::timing::with_drift;
+use crate::timing::{Timing, with_drift};
 
 /// A worker asks eight times a lease, so from the first of these to the last is about three quarters of one. They are
 /// counted, and not timed, since a slow log makes them few.
@@ -96,8 +96,23 @@ impl FailureDetector {
         };
         self.suspects.keys().copied().filter(move |&owner| {
             // The suspicion must last, since the switches' reports are a little older than the worker's own.
-            let lasting = self.is_lost_for_long(now, owner, &timing);
+            let lasting =
+                self.is_lost_for_long(now, owner, &timing) && !self.may_hold_by_votes(now, owner, &timing);
             lasting && cluster.is_member(owner) && self.contact_of(owner).is_some_and(lost)
+        })
+    }
+
+    /// Whether the switches went on renewing a suspect after this coordinator had last heard it, and that lease may not have run
+    /// out. Between two short cuts a worker gets through to the switches, while its TCP connections are still backing off.
+    fn may_hold_by_votes(&self, now: Time, worker: Owner, timing: &Timing) -> bool {
+        self.contact_of(worker).zip(self.suspects.get(&worker)).is_some_and(|(contact, &since)| {
+            // A switch that has just started is late to report a silence, though it has renewed nobody.
+            let is_new = |(node, it): (&NodeId, &Contact)| {
+                matches!(node, NodeId::Switch(_)) && it.in_reach_since > contact.heard_at
+            };
+            since - contact.heard_at > with_drift(timing.silence() + timing.report() * 2)
+                && timing.silence() + self.listened(now, since) < with_drift(timing.lease)
+                && !self.contacts.iter().any(is_new)
         })
     }
 
@@ -173,7 +188,7 @@ impl FailureDetector {
             now - contact.in_reach_since >= settles_in && (serves || !cluster.leaving.contains(&other))
         };
         // Until the witnesses have stored a fence it brings no successor nearer, and only keeps the worker from a lease.
-        (self.hears_switches || self.witnesses_answer)
+        (!self.doubts_witnesses() || self.witnesses_answer)
             && self.obstacle(now, cluster).is_none()
             && cluster.table.workers().any(|(other, _)| other != of && can_inherit(other))
     }

@@ -8,20 +8,38 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::config::Edge;
 use ferry_wire::message::MAX_SILENT_NEXT_HOPS;
 use ferry_wire::{Owner, Side, Time};
+
+use super::routes::RouteIndex;
 
 /// Workers probe once a second, each at its own moment. In this time all notice a next hop that has died.
 const SILENT_FOR: Duration = Duration::from_secs(2);
 /// A next hop that rations its answers leaves every worker without one now and then.
 const STEADY_FOR: Duration = Duration::from_secs(5);
 
+/// A side's next hops, of which a worker must not lose all.
+#[derive(Clone, Copy)]
+struct Group {
+    side: Side,
+    /// Whether named tenants' routes count, beside `edge.routes`.
+    with_named: bool,
+}
+
+/// The tenants' side is judged twice. One named tenant that still answers must not hide the loss of the default
+/// tenant's routers, and one that does not must not put a worker out of service while those answer.
+const GROUPS: [Group; 4] = [
+    Group { side: Side::Tenants, with_named: false },
+    Group { side: Side::Tenants, with_named: true },
+    Group { side: Side::Outside, with_named: false },
+    Group { side: Side::Backends, with_named: false },
+];
+
 #[derive(Default)]
 pub struct Sides {
-    workers: BTreeMap<Owner, [Standing; Side::ALL.len()]>,
-    /// Whether each side steadily answers at least half of the workers that serve.
-    is_answering: [bool; Side::ALL.len()],
+    workers: BTreeMap<Owner, [Standing; GROUPS.len()]>,
+    /// Whether each group steadily answers at least half of the workers that serve.
+    is_answering: [bool; GROUPS.len()],
 }
 
 /// Each is never, while it is not so.
@@ -32,8 +50,8 @@ struct Standing {
 }
 
 /// A new worker has never been answered.
-const NEW: [Standing; Side::ALL.len()] =
-    [Standing { silent_since: Time::ZERO, steady_since: Time::NEVER }; Side::ALL.len()];
+const NEW: [Standing; GROUPS.len()] =
+    [Standing { silent_since: Time::ZERO, steady_since: Time::NEVER }; GROUPS.len()];
 
 impl Sides {
     pub fn handle_report(
@@ -42,20 +60,20 @@ impl Sides {
         from: Owner,
         silent: &[SocketAddr],
         sparing: &[SocketAddr],
-        edge: &Edge,
+        routes: &RouteIndex,
     ) {
         let since = |known: Time, is_so| if is_so { known.min(now) } else { Time::NEVER };
-        for (known, side) in self.workers.entry(from).or_insert(NEW).iter_mut().zip(Side::ALL) {
-            known.silent_since = since(known.silent_since, names_all(side, silent, edge));
-            known.steady_since = since(known.steady_since, !names_all(side, sparing, edge));
+        for (known, group) in self.workers.entry(from).or_insert(NEW).iter_mut().zip(GROUPS) {
+            known.silent_since = since(known.silent_since, group.is_all_in(silent, routes));
+            known.steady_since = since(known.steady_since, !group.is_all_in(sparing, routes));
         }
     }
 
     /// `serving` are the workers that have slots and are heard.
     pub fn look(&mut self, now: Time, serving: &[Owner], is_member: impl Fn(Owner) -> bool) {
         self.workers.retain(|&owner, _| is_member(owner));
-        self.is_answering = Side::ALL.map(|side| {
-            let standings = serving.iter().filter_map(|owner| Some(self.workers.get(owner)?[side as usize]));
+        self.is_answering = std::array::from_fn(|group| {
+            let standings = serving.iter().filter_map(|owner| Some(self.workers.get(owner)?[group]));
             let steady = standings.filter(|it| now - it.steady_since >= STEADY_FOR).count();
             steady > 0 && 2 * steady >= serving.len()
         });
@@ -63,24 +81,32 @@ impl Sides {
 
     pub fn lost_by(&self, now: Time, worker: Owner) -> Option<Side> {
         let standings = self.workers.get(&worker).unwrap_or(&NEW);
-        Side::ALL.into_iter().find(|&side| {
-            self.is_answering[side as usize] && now - standings[side as usize].silent_since >= SILENT_FOR
-        })
+        let lost = (0..GROUPS.len())
+            .find(|&group| self.is_answering[group] && now - standings[group].silent_since >= SILENT_FOR);
+        lost.map(|group| GROUPS[group].side)
+    }
+}
+
+impl Group {
+    fn is_all_in(self, report: &[SocketAddr], routes: &RouteIndex) -> bool {
+        match self.with_named {
+            true => names_all(routes.next_hops(self.side), report),
+            false => names_all(routes.edge_next_hops(self.side), report),
+        }
     }
 }
 
 /// A report is in order, and one that is full says nothing of the next hops beyond its last.
-fn names_all(side: Side, report: &[SocketAddr], edge: &Edge) -> bool {
+fn names_all<'a>(next_hops: impl Iterator<Item = &'a SocketAddr>, report: &[SocketAddr]) -> bool {
     let is_covered = |via: &&SocketAddr| report.len() < MAX_SILENT_NEXT_HOPS || Some(*via) <= report.last();
-    let routes = edge.routes.iter().filter(|route| route.side == side);
-    let mut next_hops = routes.flat_map(|route| &route.via).filter(is_covered).peekable();
+    let mut next_hops = next_hops.filter(is_covered).peekable();
     next_hops.peek().is_some() && next_hops.all(|via| report.contains(via))
 }
 
 #[cfg(test)]
 mod tests {
-    use ferry_wire::Incarnation;
     use ferry_wire::config::Route;
+    use ferry_wire::{ConfigFile, Incarnation};
 
     use super::*;
 
@@ -98,14 +124,17 @@ mod tests {
             health_check: false,
             mtu: None,
         };
-        let edge = Edge { routes: (0..=100).map(route).collect(), ..Edge::default() };
+        let (mut config, mut routes) =
+            (ConfigFile::default().resolve([1, 2]).unwrap(), RouteIndex::default());
+        config.edge.routes = (0..=100).map(route).collect();
+        routes.follow(&config);
         let worker = |id| Owner { incarnation: Incarnation(id), ..Owner::default() };
         let (mut sides, mut now) = (Sides::default(), Time::ZERO);
         for second in 0..=10 {
             now = Time::ZERO + Duration::from_secs(second);
             for id in 0..2 {
                 let report: Vec<_> = silent(id, second).take(MAX_SILENT_NEXT_HOPS).map(via).collect();
-                sides.handle_report(now, worker(id), &report, &report, &edge);
+                sides.handle_report(now, worker(id), &report, &report, &routes);
             }
             sides.look(now, &[worker(0)], |_| true);
         }

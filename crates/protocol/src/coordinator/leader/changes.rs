@@ -29,7 +29,7 @@ pub fn decide(
     let decision = match request {
         Request::Init { .. } => Err(format!("the log already holds {}", cluster.table.identity)),
         Request::Begin { goal, force, key } => begin(context, goal, *force, key.clone()),
-        Request::Finalize { format, .. } => super::upgrade::finalize(&cluster.table, *format),
+        Request::Finalize { format, .. } => super::upgrade::finalize(context, *format),
         Request::Cancel { .. } => cancel(cluster),
         Request::Configure { config, terms, .. } => configure::decide(context, config, terms),
         Request::SetTenant { edit, terms, .. } => {
@@ -118,6 +118,8 @@ mod tests {
             (backup.restore(1, &Predecessor::default(), 0), FailureDetector::default());
         cluster.apply(&joined(2), 0);
         let news = News::Switch {
+            formats: None,
+            is_disk_stalled: false,
             version: cluster.table.version,
             digest: cluster.table.digest,
             awaited: Vec::new(),

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ferry_wire::api::{ChangeTerms, ConfigChange};
+use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::Record;
 use ferry_wire::{Config, InstanceId};
 
@@ -44,10 +45,19 @@ pub fn decide_in(
     rollout::check_removals(context.now, config, cluster, context.detector)?;
     if !terms.force {
         config.check_harmless(old, most_flows(context))?;
+        // That format applies the tenants by themselves, beside the old routes.
+        if cluster.table.format == FIRST_TAGGED && config.prefixes_beside_tenants(old).is_some() {
+            Config { edge: old.edge.clone(), ..config.clone() }.check_harmless(old, most_flows(context))?;
+        }
     }
     // The tenants come first, so that an address which is added for one of them is never shared.
     let records = [
-        (!tenants.is_empty()).then_some(Record::Tenants(tenants)),
+        (!tenants.is_empty()).then(|| match config.prefixes_beside_tenants(old) {
+            Some(prefixes) if cluster.table.format > FIRST_TAGGED => {
+                Record::TenantsBeside { changes: tenants, prefixes }
+            }
+            _ => Record::Tenants(tenants),
+        }),
         changes_the_rest.then(|| Record::Configured { config: config.without_tenants().into() }),
         Some(revised(context, old, config, terms)),
     ];

@@ -322,11 +322,9 @@ impl Plan {
         }
     }
 
-    /// Flows that would die with their instance wait only so long for a destination's report. The tier's own operations
-    /// do not wait at all, which is the open part of `journal/bugs/unchecked-fill.md`.
+    /// Flows that would die with their instance wait only so long for a destination's report.
     fn awaits_check(&self, now: Time, destination: Owner, cluster: &ClusterState) -> bool {
         self.objections.get(&destination.worker.instance()) == Some(&Objection::Unchecked)
-            && cluster.running().is_some_and(|operation| !operation.goal.is_automatic())
             && !(cluster.must_empty() && now - self.made_at >= WAIT_FOR_CAPACITY)
     }
 

@@ -4,16 +4,20 @@
 use ferry_wire::NodeId;
 use ferry_wire::format::{NodeFormats, Upgrade};
 use ferry_wire::log::Record;
-use ferry_wire::table::{Member, RoutingTable};
+use ferry_wire::table::Member;
+
+use super::context::LeaderContext;
 
 /// The formats of the switches and the instances. The API adds those of the coordinators.
-pub fn progress(table: &RoutingTable) -> Upgrade {
+pub fn progress(context: &LeaderContext) -> Upgrade {
+    let table = &context.cluster.table;
     let formats = |(node, member): (&NodeId, &Member)| {
+        let formats = Some(context.detector.formats(*node, member, context.cluster));
         let node = match node {
             NodeId::Worker(worker) => format!("instance {}", worker.instance()),
             other => other.to_string(),
         };
-        NodeFormats { node, formats: Some(member.applicant.formats) }
+        NodeFormats { node, formats }
     };
     let mut nodes: Vec<_> = table.members.iter().map(formats).collect();
     nodes.dedup();
@@ -21,14 +25,15 @@ pub fn progress(table: &RoutingTable) -> Upgrade {
 }
 
 /// The record that makes `format` the active one, unless it is already.
-pub fn finalize(table: &RoutingTable, format: u8) -> Result<Vec<Record>, String> {
+pub fn finalize(context: &LeaderContext, format: u8) -> Result<Vec<Record>, String> {
+    let table = &context.cluster.table;
     if format == table.format {
         return Ok(Vec::new());
     }
     if format < table.format {
         return Err(format!("the tier has format {}, and cannot go back to {format}", table.format));
     }
-    let mut upgrade = progress(table);
+    let mut upgrade = progress(context);
     upgrade.nodes.push(NodeFormats { node: "the leader".into(), formats: Some(ferry_wire::FORMATS) });
     upgrade.check(format)?;
     Ok(vec![Record::Finalized { format }])

@@ -8,8 +8,8 @@ use ferry_wire::config_change::refuse_harms;
 use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::Record;
 
-use super::configure;
 use super::context::LeaderContext;
+use super::{configure, rollout};
 
 /// The records of a change and the differences that they make, or else why it is refused.
 type Decision = Result<(Vec<Record>, Vec<String>), String>;
@@ -34,7 +34,7 @@ pub fn edit(
 /// Unless `all`, the name must fit no more than one VIP, and exactly one if `backends` are given.
 pub fn remove(
     context: &LeaderContext,
-    name: VipName,
+    mut name: VipName,
     backends: &[SocketAddr],
     all: bool,
     author: Option<String>,
@@ -44,11 +44,13 @@ pub fn remove(
     if !all {
         let listed = old.vips.iter().map(Vip::id);
         let found = if backends.is_empty() { name.find(listed) } else { name.position(listed).map(Some) };
-        found.map_err(|error| error.to_string())?;
+        if let Some(position) = found.map_err(|error| error.to_string())? {
+            name.protocol = Some(old.vips[position].protocol);
+        }
     }
     let may_have_flows = table.retired_vips.contains(&name.address)
         || old.vips.iter().chain(&table.config.vips).any(|vip| vip.address == name.address);
-    let Some(removal) = VipRemoval::new(old, name, backends.into()).filter(|_| may_have_flows) else {
+    let Some(removal) = VipRemoval::new(table, old, name, backends.into()).filter(|_| may_have_flows) else {
         return Ok(Default::default());
     };
     let must_wait = || {
@@ -72,7 +74,13 @@ pub fn remove(
         records.retain(|record| !matches!(record, Record::Revised(_)));
         records
     } else {
-        vec![Record::VipRemoved(removal)]
+        let record = Record::VipRemoved(removal);
+        rollout::check_next_table(context.now, cluster, context.detector, || {
+            let mut next = cluster.clone();
+            next.apply(&record, context.unix_us);
+            next.table
+        })?;
+        vec![record]
     };
     records.extend((new.vips != old.vips).then(|| configure::revised(context, old, &new, terms)));
     Ok((records, new.differences(old)))

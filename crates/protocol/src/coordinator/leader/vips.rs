@@ -1,27 +1,27 @@
-//! The leader's part in watching the VIPs: it hands out health checks and judges their results, ends drains at their
-//! deadlines, and adds up the workers' counts.
+//! The leader's part in watching the VIPs: it hands out health checks and judges their results,
+//! and adds up the workers' counts.
 //!
 //! Each backend is checked once in `timing.health_interval`, each time by the next instance. So a backend's load does not grow
-//! with the tier, and one instance that cannot reach it does not take it out for all.
+//! with the tier, and one instance that cannot reach it neither takes it out for all nor keeps it out.
 //!
 //! A check's answer comes back through whichever switch the router picks. If that one is dead or frozen, the check times out
 //! though the backend is well. So a timeout counts for less the more switches are silent: with one of three, it takes 13.
 
+mod former_ports;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
-use std::time::{Duration, UNIX_EPOCH};
 
-use ferry_wire::api::ChangeTerms;
 use ferry_wire::config::{
-    Backend, BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipProtocol, VipStatus,
+    BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipProtocol, VipStatus,
 };
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{NodeId, Time, WorkerId};
 
-use super::configure;
-use super::context::LeaderContext;
+use self::former_ports::FormerPorts;
+use super::drains::Drains;
 use super::held_ports::HeldPorts;
 use crate::coordinator::state::ClusterState;
 
@@ -32,11 +32,13 @@ const SUCCESSES: u8 = 2;
 const ORDINARY_LOSS: f32 = 0.01;
 /// One check's answer may be reported before the last one's timeout, but never before that of the one before.
 const MOST_MOVED_ANSWERS: u8 = 2;
-const DEADLINES_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct VipWatch {
     pub held_ports: HeldPorts,
+    former_ports: FormerPorts,
+    polled_at: Option<Time>,
+    pub drains: Drains,
     backends: BTreeMap<BackendId, Seen>,
     refused: BTreeMap<VipId, u64>,
     /// The configuration to whose VIPs and backends those were last cut down.
@@ -44,7 +46,6 @@ pub struct VipWatch {
     rounds: usize,
     round_at: Time,
     has_new_verdicts: bool,
-    deadlines_at: Time,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,6 +53,8 @@ struct Seen {
     last_check: Option<CheckResult>,
     /// How many checks in a row have passed, or failed, as the last one did.
     streak: f32,
+    /// How many have passed with nothing in between but a few timeouts, which may be the fault of the instances that checked.
+    passes: u8,
     /// Answers that have reached another worker than the one that asked. Each cancels a timeout that followed a move.
     moved_answers: u8,
     connections: u64,
@@ -77,12 +80,18 @@ impl Seen {
         let is_timeout = matches!(result, CheckResult::TimedOut | CheckResult::TimedOutAfterMove);
         let weight = if is_timeout { undelivering.log(ORDINARY_LOSS).min(1.0) } else { 1.0 };
         self.streak = if goes_on { self.streak + weight } else { weight };
+        if passed(result) {
+            self.passes = self.passes.saturating_add(1);
+        } else if !is_timeout || self.is_down() == Some(true) {
+            self.passes = 0;
+        }
     }
 
     /// None while the latest checks disagree.
     fn is_down(&self) -> Option<bool> {
         let has_failed = self.last_check? != CheckResult::Passed;
-        (self.streak >= f32::from(if has_failed { FAILURES } else { SUCCESSES })).then_some(has_failed)
+        let is_sure = if has_failed { self.streak >= f32::from(FAILURES) } else { self.passes >= SUCCESSES };
+        is_sure.then_some(has_failed)
     }
 }
 
@@ -90,6 +99,7 @@ impl VipWatch {
     /// Hands out a round of checks if one is due, and returns when the next is.
     pub fn poll(&mut self, now: Time, cluster: &ClusterState, orders: &mut Vec<(NodeId, Order)>) -> Time {
         let config = &cluster.table.config;
+        self.polled_at = Some(now);
         if now < self.round_at {
             return self.round_at;
         }
@@ -118,7 +128,7 @@ impl VipWatch {
             self.backends
                 .iter_mut()
                 .filter(|(it, _)| !vips[&it.vip])
-                .for_each(|(_, seen)| seen.last_check = None);
+                .for_each(|(_, seen)| (seen.last_check, seen.passes) = (None, 0));
         }
     }
 
@@ -133,6 +143,7 @@ impl VipWatch {
                     self.has_new_verdicts |= seen.is_down() == Some(!table.unhealthy.contains(&backend));
                 }
             }
+            VipNews::Streaming(ports) => self.former_ports.handle_news(ports),
             VipNews::HeldPorts(ports) => self.held_ports.handle_news(ports),
             VipNews::Counted { opened, refused } => {
                 opened
@@ -143,8 +154,11 @@ impl VipWatch {
         }
     }
 
-    /// Logs the backends that have gone down, or come back.
+    /// Logs the backends that have gone down, or come back, and the former ones that have become quiet.
     pub fn decide(&mut self, table: &RoutingTable, records: &mut Vec<Record>) {
+        if let Some(now) = self.polled_at {
+            self.former_ports.decide(now, table, records);
+        }
         if std::mem::take(&mut self.has_new_verdicts) {
             let changed = table.config.checks().filter_map(|(backend, _)| {
                 let is_down = self.backends.get(&backend)?.is_down()?;
@@ -153,28 +167,6 @@ impl VipWatch {
             let verdicts: Vec<_> = changed.collect();
             records.extend((!verdicts.is_empty()).then_some(Record::Health { verdicts }));
         }
-    }
-
-    /// The change of configuration that makes the backends gone whose deadlines have passed, if any have.
-    pub fn end_drains(&mut self, context: &LeaderContext) -> Vec<Record> {
-        if context.now < self.deadlines_at {
-            return Vec::new();
-        }
-        self.deadlines_at = context.now + DEADLINES_EVERY;
-        let now = UNIX_EPOCH + Duration::from_micros(context.unix_us);
-        let is_due = |backend: &Backend| backend.drain_until.is_some_and(|deadline| deadline <= now);
-        if !context.cluster.config().vips.iter().flat_map(|vip| &vip.backends).any(is_due) {
-            return Vec::new();
-        }
-        let mut config = context.cluster.config().clone();
-        config
-            .vips
-            .iter_mut()
-            .flat_map(|vip| &mut vip.backends)
-            .filter(|it| is_due(it))
-            .for_each(Backend::make_gone);
-        let terms = ChangeTerms { author: Some("a drain's deadline".into()), ..ChangeTerms::forced() };
-        configure::decide(context, &config, &terms).unwrap_or_default()
     }
 
     pub fn status(&self, cluster: &ClusterState) -> Vec<VipStatus> {
@@ -218,6 +210,7 @@ mod tests {
 
     use super::CheckResult::{AnsweredAfterMove, Passed, Reset, Status, TimedOut, TimedOutAfterMove};
     use super::*;
+    use ferry_wire::config::Backend;
 
     #[test]
     fn it_takes_three_failures_running_to_go_down_and_two_successes_to_come_back() {
@@ -255,9 +248,7 @@ mod tests {
         one_of_two_instances_cannot_reach_a_backend(false);
     }
 
-    // Known issue: journal/bugs/one-blind-checker.md
     #[test]
-    #[should_panic(expected = "a healthy backend is down")]
     fn nor_does_it_keep_one_out_that_has_recovered() {
         one_of_two_instances_cannot_reach_a_backend(true);
     }

@@ -50,6 +50,8 @@ pub struct Witnesses {
     /// Changes of the table, each with the height that it waits for and the time since when.
     held: VecDeque<(u64, Time, NodeId, Order)>,
     has_said_stuck: bool,
+    /// The switches whose disks keep a fence from being logged.
+    stalled: BTreeSet<SwitchId>,
 }
 
 #[derive(Default)]
@@ -110,16 +112,19 @@ impl Witnesses {
 
     /// Tells the detector whether a fence could be stored. If too few witnesses report while one may be due, it asks them.
     pub fn vouch_for_fences(&mut self, context: &mut LeaderContext) {
-        let is_in_doubt = context.detector.has_suspects() && !context.detector.hears_switches;
+        let is_in_doubt = context.detector.has_suspects() && context.detector.doubts_witnesses();
         if is_in_doubt
             && self.wanted_at.is_none_or(|at| context.now - at >= context.cluster.timing().report())
         {
             self.confirm(context.now);
         }
         context.detector.witnesses_answer = is_in_doubt && self.are_in_reach(context, None);
+        let holds_up = is_in_doubt && !context.detector.witnesses_answer;
+        self.stalled = context.detector.stalled_disks.iter().copied().filter(|_| holds_up).collect();
     }
 
-    /// Whether a majority runs, counting any switch that has just been heard.
+    /// Whether a majority runs, counting any applicant that has just been `heard`. For a fence there is none, and the
+    /// majority must also be able to write.
     pub fn are_in_reach(&self, context: &LeaderContext, heard: Option<SwitchId>) -> bool {
         let LeaderContext { now, cluster, ref detector, .. } = *context;
         let timing = cluster.timing();
@@ -130,13 +135,22 @@ impl Witnesses {
         };
         let runs = |&&id: &&SwitchId| {
             Some(id) == heard
-                || detector.is_reachable(now, NodeId::Switch(id), &timing)
-                || self.switches.get(&id).is_some_and(has_answered)
+                || (heard.is_some() || !detector.stalled_disks.contains(&id))
+                    && (detector.is_reachable(now, NodeId::Switch(id), &timing)
+                        || self.switches.get(&id).is_some_and(has_answered))
         };
         self.sets
             .1
             .first()
             .is_none_or(|set| set.is_empty() || set.iter().filter(runs).count() > set.len() / 2)
+    }
+
+    /// Whether most witnesses have just shown that they hear this leader. What has not reached them then waits only for their disks.
+    pub fn have_just_answered(&self, now: Time, cluster: &ClusterState) -> bool {
+        cluster.has_most_witnesses(|id| {
+            let asked_at = self.switches.get(&id).and_then(Contact::position_told_at);
+            asked_at.is_some_and(|at| now - at < cluster.timing().lease_round())
+        })
     }
 
     /// Takes an answer whose position, if it has one, the log has passed.
@@ -251,7 +265,9 @@ impl Witnesses {
     /// The witnesses that keep the tier waiting, once it has waited a whole lease.
     pub fn awaited(&self, now: Time, cluster: &ClusterState) -> Vec<SwitchId> {
         let waiting = self.unstored.front().filter(|_| self.is_stuck(now, cluster)).map(|it| it.0);
-        let is_behind = |id: &SwitchId| self.switches.get(id).and_then(|it| it.synced) < waiting;
+        let is_behind = |id: &SwitchId| {
+            self.switches.get(id).and_then(|it| it.synced) < waiting || self.stalled.contains(id)
+        };
         let behind: BTreeSet<_> = self.sets.1.iter().flatten().copied().filter(is_behind).collect();
         behind.into_iter().collect()
     }

@@ -94,7 +94,7 @@ impl Fleet<'_> {
     /// prefers cannot carry them, any will do, and no next hop can hold up a SIGTERM.
     ///
     /// An instance that moves may never reach would keep another from being emptied, so it is then the last resort.
-    /// A tier that only grows loses nothing by trying it again.
+    /// A tier that only grows loses nothing by trying it again. One that is not heard is the last resort after a SIGTERM.
     pub fn propose(&self, goal: &Goal, size: u16, is_forced: bool) -> Result<Proposal, String> {
         let is_emptying = self.cluster.must_empty()
             || matches!(goal, Goal::Drain(_))
@@ -103,7 +103,7 @@ impl Fleet<'_> {
             any_host: matches!(goal, Goal::Scale(_)),
             ignored: is_forced,
             unreached: !is_emptying,
-            unheard: self.cluster.must_empty(),
+            unheard: false,
         };
         let proposal = self.propose_with(goal, size, preferred);
         let must_empty = self.cluster.must_empty() && !goal.is_autoscale();
@@ -119,7 +119,9 @@ impl Fleet<'_> {
             false => (proposal, preferred),
         };
         match proposal {
-            Err(_) if is_emptying => self.propose_with(goal, size, Leeway { unreached: true, ..leeway }),
+            Err(_) if is_emptying => {
+                self.propose_with(goal, size, Leeway { unreached: true, unheard: must_empty, ..leeway })
+            }
             proposal => proposal,
         }
     }
@@ -201,7 +203,8 @@ impl Fleet<'_> {
             let is_cool = !instance.workers.iter().any(|worker| heated.contains(worker));
             let (is_spare, is_ignored) = (instance.slots == 0, !instance.ignored_by.is_empty());
             let faults = (is_ignored, is_spare && instance.unreached, instance.backed_off, instance.cordoned);
-            (*goal != Goal::Fill(id), is_spare, faults, is_cool, Reverse(instance.slots))
+            let is_degraded = is_spare && instance.lacks_redundancy;
+            (*goal != Goal::Fill(id), is_spare, faults, is_degraded, is_cool, Reverse(instance.slots))
         });
         ranked.into_iter().map(|(_, instance)| instance).collect()
     }

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferry_wire::Config;
 use ferry_wire::api::ConfigChange;
 use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::holding::WaitingChange;
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::problems::{Problem, Severity};
 use ferry_wire::table::{RoutingTable, Version};
@@ -32,6 +33,9 @@ pub struct Restored {
     /// A digest of each of the backup's holdings, until the slots are dealt out.
     #[serde(default)]
     pub(super) holdings: BTreeSet<u64>,
+    /// Until no survivor can take anything from the configuration any more.
+    #[serde(default)]
+    pub(super) waiting: WaitingChange,
     /// Whether an operator has changed the configuration since.
     pub(super) is_edited: bool,
 }
@@ -65,11 +69,20 @@ impl ClusterState {
             (Some(restored), Record::Inherited { .. }) => restored.holdings.clear(),
             _ => {}
         }
+        if self.supersedes_survivors() {
+            self.restored.iter_mut().for_each(|it| it.waiting = WaitingChange::default());
+        }
+    }
+
+    /// A tier that serves, and that an operator has changed, knows better than a node that has been cut off all that time.
+    fn supersedes_survivors(&self) -> bool {
+        self.is_edited_since_restore() && self.is_dealt_out()
     }
 
     /// The records, for a batch of their own, that put `backup` in force without what has changed hands by the survivor's table.
     pub fn compare(&self, backup: &Config, survivor: &RoutingTable, unix_us: u64) -> Vec<Record> {
-        let (mut wanted, mut latest) = (backup.clone(), survivor.latest_holdings(backup));
+        let waiting = self.restored.as_ref().map(|it| &it.waiting);
+        let (mut wanted, mut latest) = (backup.clone(), survivor.latest_holdings(backup, waiting));
         // What an operator has given out since the restore is later than anything that the survivor knows.
         let edited = self.restored.iter().filter(|it| it.is_edited);
         latest.extend(edited.flat_map(|it| backup.holdings_since(&it.holdings)));
@@ -79,8 +92,7 @@ impl ClusterState {
                 let is_restored = ![history, survivor.identity.tier].contains(&survivor.identity.history);
                 is_restored && survivor.knows.get(&history).is_none_or(|&known| known < configured)
             });
-        // A tier that serves, and that an operator has changed, knows better than a node that has been cut off all that time.
-        let is_superseded = self.is_dealt_out() && self.is_edited_since_restore();
+        let is_superseded = self.supersedes_survivors();
         let mut lines = if is_superseded {
             Vec::new()
         } else if is_older {
@@ -125,13 +137,8 @@ impl ClusterState {
     }
 
     fn records_for(&self, wanted: &Config, mut lines: Vec<String>, unix_us: u64) -> Vec<Record> {
-        let (old, count, mut bytes) = (self.config(), lines.len(), 0);
-        lines.retain(|line| {
-            let fits = bytes + line.len() <= KEPT_BYTES;
-            bytes += if fits { line.len() } else { 0 };
-            fits
-        });
-        lines.extend((count > lines.len()).then(|| format!("and {} more", count - lines.len())));
+        let old = self.config();
+        keep_lines(&mut lines, KEPT_BYTES);
         let (tenants, rest) = (wanted.tenants.changes_since(&old.tenants), wanted.without_tenants());
         let records = [
             (!tenants.is_empty()).then_some(Record::Tenants(tenants)),
@@ -155,4 +162,36 @@ impl ClusterState {
             },
         )
     }
+}
+
+/// Makes a comparison smaller, after the log has refused it as too large. No slot is dealt out until it is written.
+///
+/// All that it withholds stays withheld. What goes is half of the list of differences, or part of what the table would remember
+/// of the survivor's, whichever is larger.
+pub(in crate::coordinator) fn shorten(records: &mut [Record]) {
+    let (mut lines, mut remains) = (&mut Vec::new(), None);
+    for record in records {
+        match record {
+            Record::Revised(change) if change.author.as_deref() == Some(AUTHOR) => {
+                lines = &mut change.differences
+            }
+            Record::Compared { remains: of_survivor, .. } => remains = of_survivor.as_mut(),
+            _ => {}
+        }
+    }
+    let bytes: usize = lines.iter().map(String::len).sum();
+    match remains {
+        Some(remains) if ferry_wire::encode(&*remains).len() > bytes => remains.halve(),
+        _ => keep_lines(lines, bytes / 2),
+    }
+}
+
+/// Keeps the lines that fit, and counts the others in a last one.
+fn keep_lines(lines: &mut Vec<String>, mut room_bytes: usize) {
+    let counted =
+        lines.last().and_then(|it| it.strip_prefix("and ")?.strip_suffix(" more")?.parse::<usize>().ok());
+    lines.pop_if(|_| counted.is_some());
+    let count = lines.len() + counted.unwrap_or(0);
+    lines.retain(|line| room_bytes.checked_sub(line.len()).inspect(|&left| room_bytes = left).is_some());
+    lines.extend((count > lines.len()).then(|| format!("and {} more", count - lines.len())));
 }

@@ -54,6 +54,6 @@ impl ClusterState {
         if wanted.validate().is_err() {
             changes.values_mut().flatten().for_each(|tenant| tenant.routes.clear());
         }
-        self.change_tenants(&changes);
+        self.change_tenants(&changes, None);
     }
 }

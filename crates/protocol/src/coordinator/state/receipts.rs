@@ -16,6 +16,11 @@ use super::push_bounded;
 const KEPT_CHANGES: usize = 4096;
 /// These are kept apart, so that a client that asks in a loop does not push out the keys that did something.
 const KEPT_OTHERS: usize = 1024;
+/// See [`of_kill`].
+const FIRST_KILL: OperationId = 1 << 63;
+
+/// What is noted of a kill before it ends any flow. This is the only verdict that a later one replaces.
+pub const KILL_BEGUN: Killed = Killed { flows: 0, is_complete: false };
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Receipts {
@@ -25,6 +30,9 @@ pub struct Receipts {
 
 impl Receipts {
     pub fn add(&mut self, receipt: Receipt) {
+        if matches!(receipt.verdict, Verdict::Killed(_)) {
+            self.changes.retain(|earlier| earlier.key != receipt.key);
+        }
         match receipt.verdict {
             Verdict::Operation(_) | Verdict::Done | Verdict::Killed(_) => {
                 push_bounded(&mut self.changes, receipt, KEPT_CHANGES)
@@ -45,7 +53,9 @@ impl Receipts {
     pub fn recall(&self, request: &Request) -> Option<Verdict> {
         let key = key_digest(request)?;
         let earlier = self.changes.iter().chain(&self.others).find(|earlier| earlier.key == key)?;
+        let has_outcome = matches!(*request, Request::Kill { outcome: Some(it), .. } if it != KILL_BEGUN);
         Some(match earlier.request == digest(request) {
+            true if has_outcome && killed(&earlier.verdict) == KILL_BEGUN => return None,
             true => earlier.verdict.clone(),
             false => {
                 Verdict::Refused("that Idempotency-Key was used for another request; use a new one".into())
@@ -59,11 +69,12 @@ pub fn receipt(request: &Request, verdict: &Verdict) -> Option<Receipt> {
     Some(Receipt { key: key_digest(request)?, request: digest(request), verdict: verdict.clone() })
 }
 
-/// The verdict on a kill. Format 7 has no room for the number of flows.
+/// The verdict on a kill. Format 7 has no such verdict, so there it is written as the number of an operation, in a range
+/// that none reaches. A build of that format only stores it, since it has no request that such a receipt would match.
 pub fn of_kill(killed: Killed, format: u8) -> Verdict {
     match format {
-        FIRST_TAGGED if killed.is_complete => Verdict::Done,
-        FIRST_TAGGED => Verdict::Needless,
+        FIRST_TAGGED if killed == KILL_BEGUN => Verdict::Needless,
+        FIRST_TAGGED => Verdict::Operation(FIRST_KILL + 2 * killed.flows + u64::from(killed.is_complete)),
         _ => Verdict::Killed(killed),
     }
 }
@@ -72,7 +83,10 @@ pub fn of_kill(killed: Killed, format: u8) -> Verdict {
 pub fn killed(verdict: &Verdict) -> Killed {
     match *verdict {
         Verdict::Killed(killed) => killed,
-        _ => Killed { flows: 0, is_complete: *verdict == Verdict::Done },
+        Verdict::Operation(id @ FIRST_KILL..) => {
+            Killed { flows: (id - FIRST_KILL) / 2, is_complete: id % 2 == 1 }
+        }
+        _ => KILL_BEGUN,
     }
 }
 

@@ -59,7 +59,7 @@ impl Link {
         if is_sound {
             timing.payload_bytes.max(JUMBO_BYTES)
         } else {
-            timing.payload_bytes.min(self.payload_bytes)
+            timing.payload_bytes.min(self.payload_bytes).min(self.longest_for_ring())
         }
     }
 

@@ -15,7 +15,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferry_wire::Time;
-use ferry_wire::datagram::Strain;
+use ferry_wire::datagram::{BASE_PAYLOAD_BYTES, Strain};
 use ferry_wire::table::Version;
 
 use super::{Bundle, Link, TIMEOUT, Turn};
@@ -91,6 +91,12 @@ impl Link {
             Some(ring) => ring.is_full || self.admission.waiting_bytes() > 0,
             None => self.next_at() > now,
         }
+    }
+
+    /// A worker with no time to spare keeps its rings, so no bundle for it may be too long for one.
+    pub(super) fn longest_for_ring(&self) -> usize {
+        let ring = self.ring.as_ref().filter(|_| self.admission.is_behind());
+        ring.map_or(usize::MAX, |ring| (ring.writer.capacity_bytes() / 2).max(BASE_PAYLOAD_BYTES))
     }
 
     /// Whether this bundle is to go by the ring, once there is room.

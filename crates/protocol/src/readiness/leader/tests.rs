@@ -19,8 +19,18 @@ fn undelivering_in(misses: impl Fn(u64) -> Option<bool>) -> Vec<u64> {
     table.members.insert(NodeId::Worker(worker.worker), member);
     let RoutingTable { version, digest, .. } = table;
     let (silent, awaited, fences) = Default::default();
-    let report =
-        News::Switch { version, digest, silent, awaited, fences, departure: None, saved: version, life };
+    let report = News::Switch {
+        formats: None,
+        is_disk_stalled: false,
+        version,
+        digest,
+        silent,
+        awaited,
+        fences,
+        departure: None,
+        saved: version,
+        life,
+    };
     let unreached = News::Unreached(Unreached { for_long: vec![worker], ..Unreached::default() });
 
     let (mut reports, mut seconds) = (Reports::default(), Vec::new());

@@ -1,36 +1,38 @@
 //! A restore compares its backup with the table of a node that outlived the log.
 
-use ferry_protocol::ClusterState;
+use ferry_protocol::{ClusterState, Machine};
 use ferry_wire::api::ConfigChange;
 use ferry_wire::config::{PublicAddress, Route};
-use ferry_wire::log::{Predecessor, Record};
+use ferry_wire::log::{Predecessor, Record, Reply, Request};
+use ferry_wire::message::{Message, Report};
 use ferry_wire::tenant::{Tenant, TenantRoute};
-use ferry_wire::{Config, Side, VERSION};
+use ferry_wire::{Config, NodeId, Side, VERSION};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use crate::tier::config;
+use crate::tier::{A, Tier, config};
+use crate::upkeep::Bench;
 
-fn founded(more: &str) -> ClusterState {
+pub fn founded(more: &str) -> ClusterState {
     let mut cluster = ClusterState::new(1, config(more));
     cluster.apply(&Record::Finalized { format: VERSION }, 0);
     cluster
 }
 
-fn route(prefix: &str, host: u8) -> TenantRoute {
+pub fn route(prefix: &str, host: u8) -> TenantRoute {
     let text = format!("prefix = '{prefix}'\nvia = ['127.0.0.7:4789']\nmac = '02:00:00:00:00:{host:02x}'");
     toml::from_str(&text).unwrap()
 }
 
-fn tenant(vni: u32, prefixes: &[&str]) -> Option<Tenant> {
+pub fn tenant(vni: u32, prefixes: &[&str]) -> Option<Tenant> {
     Some(Tenant { vni, routes: prefixes.iter().map(|it| route(it, 7)).collect(), ..Tenant::default() })
 }
 
-fn set(cluster: &mut ClusterState, name: &str, tenant: Option<Tenant>) {
+pub fn set(cluster: &mut ClusterState, name: &str, tenant: Option<Tenant>) {
     cluster.apply(&Record::Tenants([(name.into(), tenant)].into()), 0);
 }
 
-fn edit(cluster: &mut ClusterState, change: impl FnOnce(&mut Config)) {
+pub fn edit(cluster: &mut ClusterState, change: impl FnOnce(&mut Config)) {
     let mut config = cluster.config().without_tenants();
     change(&mut config);
     cluster.apply(&Record::Configured { config: config.into() }, 0);
@@ -38,7 +40,7 @@ fn edit(cluster: &mut ClusterState, change: impl FnOnce(&mut Config)) {
 }
 
 /// As the leader does it, when a node of `lost` has survived.
-fn restore(backup: &ClusterState, lost: &ClusterState) -> ClusterState {
+pub fn restore(backup: &ClusterState, lost: &ClusterState) -> ClusterState {
     let (history, table) = (lost.table.identity.history, &lost.table);
     let mut restored = backup.clone().restore(history + 1, &Predecessor::default(), 0);
     if restored.needs_comparison(history, table.configured) {
@@ -50,7 +52,7 @@ fn restore(backup: &ClusterState, lost: &ClusterState) -> ClusterState {
     restored
 }
 
-fn told(cluster: &ClusterState) -> String {
+pub fn told(cluster: &ClusterState) -> String {
     cluster.history.config_changes.back().map(|it| it.differences.join("\n")).unwrap_or_default()
 }
 
@@ -183,9 +185,7 @@ fn a_vip_of_which_one_protocol_has_gone_to_another_tenant_takes_no_new_connectio
     assert!(!restore(&backup, &lost).table.config.vips[0].backends[0].takes_new_connections());
 }
 
-// Known issue: journal/bugs/reused-backend.md
 #[test]
-#[should_panic(expected = "it leads to the other VIP's host")]
 fn a_backend_that_has_gone_to_another_vip_does_not_come_back() {
     let backup = founded(&VIP.replace("}]", "}, { address = '172.16.0.3:80' }]"));
     let other = VIP.replace("100.1", "100.2").replace("16.0.2", "16.0.3");
@@ -260,7 +260,7 @@ fn a_route_that_falls_into_too_many_parts_keeps_the_largest_and_says_so() {
 }
 
 /// Changes a tenant or `edge.routes`, among sixteen hosts in each of two VNIs.
-fn change_at_random(cluster: &mut ClusterState, random: &mut SmallRng) {
+pub fn change_at_random(cluster: &mut ClusterState, random: &mut SmallRng) {
     let (kind, name) = (random.random_range(0..5), random.random_range(0..4u8));
     let routes = Vec::from_iter((0..random.random_range(0..4)).map(|_| {
         let prefix = format!("10.0.0.{}/{}", random.random_range(0..16), random.random_range(28..=32));
@@ -329,4 +329,79 @@ fn in_any_history_of_changes_backups_and_restores_a_host_comes_back_only_to_its_
         }
     }
     assert!(withheld > 1000 && returned > 1000, "{withheld}, {returned}");
+}
+
+#[test]
+fn a_backend_is_withheld_by_every_restore_but_only_if_it_has_both_left_its_vip_and_joined_another() {
+    let both = VIP.replace("}]", "}, { address = '172.16.0.3:80' }]");
+    let other = VIP.replace("100.1", "100.2").replace("16.0.2", "16.0.3");
+    for (first, second, serving) in [(VIP, &*other, 1), (&*both, &*other, 2), (VIP, "", 2)] {
+        let (backup, mut lost) = (founded(&both), founded(&both));
+        edit(&mut lost, |it| it.vips = config(&format!("{first}\n{second}")).vips);
+        let once = restore(&backup, &lost);
+        assert_eq!(told(&once).contains("172.16.0.3:80 drains"), serving == 1);
+        for restored in [&restore(&backup, &once), &once] {
+            let backends = restored.table.config.vips[0].backends.iter();
+            assert_eq!(backends.filter(|it| it.takes_new_connections()).count(), serving);
+        }
+    }
+}
+
+/// An operator's own etcd takes 1.5 MiB in one request, unless it is told otherwise.
+#[test]
+fn a_comparison_that_is_too_large_for_the_log_is_shortened_and_still_withholds() {
+    let mut lost = founded("");
+    set(&mut lost, "acme", tenant(50, &["10.1.0.0/24"]));
+    let mut tier = Tier::new("");
+    tier.cluster = lost.clone().restore(7, &Predecessor::default(), 0);
+    let routes = (0..2000).map(|n| route(&format!("10.2.{}.{}/32", n >> 8, n & 255), 7)).collect();
+    set(&mut lost, "acme", Some(Tenant { vni: 50, routes, ..Tenant::default() }));
+
+    let Bench { tier, coordinator, .. } = &mut Bench::new(tier);
+    let report = Message::Report(lost.table.identity, Report::Table(lost.table.clone().into()));
+    coordinator.handle_message(tier.now, NodeId::Worker(A), report);
+    let mut refusals = 0;
+    for _ in 0..100 {
+        if let Some(Request::Write { batch, .. }) = tier.poll(coordinator).log {
+            let fits = ferry_wire::encode(&batch).len() < 4096;
+            refusals += usize::from(!fits);
+            coordinator.handle_log(tier.now, if fits { Reply::Written } else { Reply::TooLarge });
+        }
+    }
+    let restored = coordinator.cluster().unwrap();
+    assert!(refusals > 0 && !restored.needs_comparison(lost.table.identity.history, lost.table.configured));
+    assert!(holder(restored, 50, "10.1.0.5").is_none() && told(restored).starts_with("withheld from acme"));
+}
+
+// Known issue: journal/bugs/restore-cuts-too-large.md
+#[test]
+#[should_panic(expected = "the restore still waits")]
+fn a_restore_ends_though_the_routes_that_it_cuts_are_too_large_for_one_write() {
+    let mut lost = founded("");
+    // Each tenant fits in a write of its own.
+    let set_all = |cluster: &mut ClusterState, count: u32| {
+        for vni in 100..200 {
+            let routes = (0..count).map(|n| route(&format!("10.2.{n}.0/24"), 7)).collect();
+            set(cluster, &format!("t{vni}"), Some(Tenant { vni, routes, ..Tenant::default() }));
+        }
+    };
+    set_all(&mut lost, 10);
+    let mut tier = Tier::new("");
+    tier.cluster = lost.clone().restore(7, &Predecessor::default(), 0);
+    set_all(&mut lost, 9);
+
+    let Bench { tier, coordinator, .. } = &mut Bench::new(tier);
+    let report = Message::Report(lost.table.identity, Report::Table(lost.table.clone().into()));
+    coordinator.handle_message(tier.now, NodeId::Worker(A), report);
+    let mut is_refused = false;
+    for _ in 0..100 {
+        if let Some(Request::Write { batch, .. }) = tier.poll(coordinator).log {
+            is_refused = ferry_wire::encode(&batch).len() >= 4096;
+            coordinator.handle_log(tier.now, if is_refused { Reply::TooLarge } else { Reply::Written });
+        }
+    }
+    assert!(!is_refused, "the restore still waits");
+    assert!(
+        !coordinator.cluster().unwrap().needs_comparison(lost.table.identity.history, lost.table.configured)
+    );
 }

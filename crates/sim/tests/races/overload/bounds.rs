@@ -24,9 +24,7 @@ fn a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms(
 }
 
 /// The destination takes all the slots, so it is as overloaded as the source was.
-// Known issue: journal/bugs/moved-overload.md
 #[test]
-#[should_panic(expected = "as its overload moved")]
 fn a_drain_of_an_overloaded_worker_into_an_idle_one_delays_no_packet_by_over_250_ms() {
     for after in (160..320).step_by(10).map(ms) {
         let mut setup = Setup {

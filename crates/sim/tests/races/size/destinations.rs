@@ -45,9 +45,7 @@ fn a_drain_gives_no_slots_to_an_instance_that_is_not_heard() {
     assert_eq!(shares(script.begin(Goal::Drain(InstanceId(0))).wait(s(3))), [4, 8]);
 }
 
-// Known issue: journal/bugs/unheard-destination.md
 #[test]
-#[should_panic(expected = "the instance that is not heard got slots")]
 fn nor_does_a_sigterm_give_it_any() {
     let mut script = tier(3, 3);
     script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2));
@@ -84,9 +82,7 @@ fn a_drained_instance_inherits_nothing_while_there_is_another_spare() {
     assert_eq!(script.wait(s(4)).serving(), [2]);
 }
 
-// Known issue: journal/bugs/unchecked-fill.md
 #[test]
-#[should_panic(expected = "it was filled before its report")]
 fn the_tier_does_not_refill_a_restarted_instance_before_it_is_known_that_its_next_hops_answer() {
     let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(12) };
     setup.config.edge.routes.iter_mut().for_each(|route| route.via = NEXT_HOPS[..2].into());
@@ -96,9 +92,7 @@ fn the_tier_does_not_refill_a_restarted_instance_before_it_is_known_that_its_nex
     assert_eq!(script.wait(s(3)).serving(), [0], "it was filled before its report");
 }
 
-// Known issue: journal/bugs/ignored-filled.md
 #[test]
-#[should_panic(expected = "the ignored spare was filled")]
 fn a_next_hops_outage_does_not_hide_that_it_ignores_a_spare() {
     let mut script = tier_with_a_firewall(1, 3, &[1]);
     script.wait(s(2));
@@ -107,9 +101,7 @@ fn a_next_hops_outage_does_not_hide_that_it_ignores_a_spare() {
     assert_eq!(script.wait(s(5)).serving(), [0, 2], "the ignored spare was filled");
 }
 
-// Known issue: journal/bugs/named-side.md
 #[test]
-#[should_panic(expected = "it is not cut off")]
 fn an_instance_that_has_lost_the_hosts_of_all_named_tenants_is_cut_off() {
     let mut setup = Setup { threads: vec![1; 3], ..Setup::plain(12) };
     setup.config.edge.routes.retain(|route| route.side != Side::Tenants);
@@ -133,9 +125,7 @@ fn an_instance_that_has_lost_the_hosts_of_all_named_tenants_is_cut_off() {
     assert!(instance.cut_off.is_some(), "it is not cut off");
 }
 
-// Known issue: journal/bugs/hop-blocks-growth.md
 #[test]
-#[should_panic(expected = "the spare was barred")]
 fn a_spare_that_has_lost_one_of_two_checked_next_hops_is_filled() {
     let mut script = tier_with_a_firewall(1, 2, &[1]);
     script.configure(|config| config.edge.routes.iter_mut().for_each(|route| route.health_check = true));
@@ -156,4 +146,67 @@ fn a_drained_instance_inherits_before_a_spare_that_the_next_hops_ignore() {
     let heirs = script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(5)).serving();
     assert_ne!(heirs, [2], "the cut-off spare inherited");
     assert_eq!(heirs, [1]);
+}
+
+#[test]
+fn a_spare_that_has_both_checked_next_hops_is_filled_first() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.configure(|config| config.edge.routes.iter_mut().for_each(|route| route.health_check = true));
+    ask_unforced(script.wait(s(3)), Goal::Scale(2));
+    assert_eq!(script.wait(s(3)).serving(), [0, 2]);
+}
+
+#[test]
+fn one_route_that_would_not_fail_over_still_bars_a_spare() {
+    let mut script = tier_with_a_firewall(1, 2, &[1]);
+    script.configure(|config| config.edge.routes[1..].iter_mut().for_each(|route| route.health_check = true));
+    assert!(matches!(ask_unforced(script.wait(s(3)), Goal::Scale(2)), Response::Rejected(_)));
+}
+
+#[test]
+fn a_next_hop_that_stays_dead_does_not_bar_a_spare_for_ever() {
+    let mut script = tier_with_a_firewall(1, 2, &[1]);
+    ignore(script.wait(s(2)), 0);
+    assert!(matches!(ask_unforced(script.skip(s(10)), Goal::Scale(2)), Response::Rejected(_)));
+    assert!(matches!(ask_unforced(script.skip(s(300)), Goal::Scale(2)), Response::Operation(_)));
+}
+
+#[test]
+fn a_drain_needs_room_for_timed_out_flows_until_they_may_give_way() {
+    let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(26) };
+    setup.config.limits.max_flows_per_instance = 200;
+    let mut script = Script::silent(setup, 0);
+    script.begin(Goal::Scale(2)).wait(s(2)).world.traffic.switches = vec![ferry_wire::SwitchId(1)];
+    script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD);
+    for flow in 0..260 {
+        script.wait(ms(1)).world.traffic.open(ferry_wire::SlotId(flow % 26), true, false);
+    }
+    let response = ask_unforced(script.wait(s(10)), Goal::Drain(InstanceId(0)));
+    assert!(matches!(response, Response::Rejected(_)), "a drain that does not fit was begun");
+    ask_unforced(script.wait(s(35)), Goal::Drain(InstanceId(0)));
+    assert_eq!(script.wait(s(5)).serving(), [1]);
+}
+
+// Known issue: journal/bugs/ignored-in-outage.md
+#[test]
+#[should_panic(expected = "the ignored spare was filled")]
+fn an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.wait(s(2));
+    [0, 2].into_iter().for_each(|instance| ignore(&mut script, instance));
+    ignore(script.wait(s(3)).terminate(1, ms(10)), 1);
+    ask_unforced(script.wait(s(8)), Goal::Scale(2));
+    assert!(!script.wait(s(5)).serving().contains(&1), "the ignored spare was filled");
+}
+
+// Known issue: journal/bugs/ignored-in-outage.md
+#[test]
+#[should_panic(expected = "the ignored spare was filled")]
+fn an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next_hops_outage() {
+    let mut script = tier_with_a_firewall(1, 3, &[1]);
+    script.wait(s(2));
+    [0, 2].into_iter().for_each(|instance| ignore(&mut script, instance));
+    script.wait(s(3)).now(&COORDINATORS, Harm::Crash, ms(100));
+    ask_unforced(script.wait(s(8)), Goal::Scale(2));
+    assert!(!script.wait(s(5)).serving().contains(&1), "the ignored spare was filled");
 }

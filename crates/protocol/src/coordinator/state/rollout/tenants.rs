@@ -1,26 +1,33 @@
 //! Changes of named tenants. Most take one step: a node that lacks one can only drop a packet, since it goes by each packet's
 //! and flow's own tenant. But a tenant keeps its old addresses and next hops until every switch has the new ones.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 
 use ferry_wire::edge_peer::Sides;
 use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::removal::removed_routes::RemovedRoute;
 use ferry_wire::table::Change;
 use ferry_wire::tenant::{Changes, Tenant, TenantRoute, Tenants};
 use ferry_wire::{Config, Side};
+use ipnet::IpNet;
 
 use super::{ClusterState, Rollout};
 
 impl ClusterState {
-    pub(in crate::coordinator) fn change_tenants(&mut self, changes: &Changes) {
+    /// `default` are the prefixes that the default tenant is about to get, if they change too.
+    pub(in crate::coordinator) fn change_tenants(&mut self, changes: &Changes, default: Option<&[IpNet]>) {
         let mut wanted = self.config().clone();
         wanted.change_tenants(changes);
         let [changes, deferred] = self.tenants_steps(&wanted);
         let in_force = |name| self.table.config.tenants.get(name).map(|it| &it.tenant);
         let tells_more = self.table.format > FIRST_TAGGED
             && deferred.keys().any(|name| changes[name].as_ref() != in_force(name));
-        let removals = self.table.config.hosts_lost_by(&changes);
+        let removals = match default {
+            Some(prefixes) => self.table.config.hosts_lost_beside(&changes, prefixes),
+            None => self.table.config.hosts_lost_by(&changes),
+        };
         self.change(Change::Tenants { changes, removals });
         self.revisions.for_switches = self.table.version;
 
@@ -79,10 +86,13 @@ impl ClusterState {
 
         let old_routes: BTreeMap<_, _> = was.routes.iter().map(|it| (it.prefix.trunc(), it)).collect();
         let (mut interim, mut announced) = (tenant.clone(), BTreeSet::new());
+        let others = LazyCell::new(|| self.others_ranges(name, tenant.vni));
         for route in &mut interim.routes {
-            let mut wider = std::iter::successors(Some(route.prefix.trunc()), |prefix| prefix.supernet());
-            if let Some(&old) = wider.find_map(|prefix| old_routes.get(&prefix))
+            let wider = std::iter::successors(Some(route.prefix.trunc()), |prefix| prefix.supernet());
+            if let Some(&old) = wider.clone().find_map(|prefix| old_routes.get(&prefix))
                 && !hops(route).difference(&hops(old)).all(|&hop| is_peer(hop))
+                // Behind the old next hop, those addresses may be another customer's hosts.
+                && !wider.take_while(|&it| it != old.prefix.trunc()).any(|it| others.contains(&it))
             {
                 announced.extend(hops(route));
                 *route = TenantRoute { prefix: route.prefix, ..old.clone() };
@@ -90,6 +100,20 @@ impl ClusterState {
         }
         announced.iter().for_each(|&hop| interim.peers.push(hop.into()));
         (!announced.is_empty()).then_some(interim)
+    }
+
+    /// The prefixes in a VNI that any other customer has, or is remembered to have had.
+    fn others_ranges(&self, name: &str, vni: u32) -> BTreeSet<IpNet> {
+        let Config { tenants, edge, .. } = &self.table.config;
+        let named = tenants.iter().filter(|it| it.tenant.vni == vni && it.name != name);
+        let unnamed = edge.routes.iter().filter(|it| edge.vni(it.side) == vni).map(|it| it.prefix);
+        let own = tenants.get(name).map(|it| it.id);
+        let removed = self.table.removed_routes.iter();
+        let removed = removed.filter_map(|&RemovedRoute(of, prefix, _, tenant, ..)| {
+            (of == vni && tenant != own).then_some(prefix)
+        });
+        let all = named.flat_map(|it| &it.tenant.routes).map(|it| it.prefix).chain(unnamed).chain(removed);
+        all.map(|prefix| prefix.trunc()).collect()
     }
 
     /// The own addresses that a tenant has now and that go to nobody else, if some switch lacks all that it could use instead.

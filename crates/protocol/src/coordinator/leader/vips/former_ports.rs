@@ -1,0 +1,105 @@
+//! Logs that a former backend has no UDP flow left, and has stopped sending to its former clients.
+//!
+//! Only a client's slot knows of such a stream, and a failover loses that. So until a port is logged as quiet, a successor must
+//! take all that it goes on sending for streams, and refuse it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{SocketAddr, SocketAddrV4};
+
+use ferry_wire::Time;
+use ferry_wire::config::{FormerPort, PortRole, VipProtocol};
+use ferry_wire::log::Record;
+use ferry_wire::table::{RoutingTable, Version};
+
+#[derive(Default)]
+pub struct FormerPorts {
+    /// For each port that is not yet quiet, when this leader saw it leave or last heard of it. `NEVER` stands for the next decision.
+    silent_since: BTreeMap<FormerPort, Time>,
+    /// The configuration that they were read from.
+    read_in: Version,
+    look_at: Time,
+}
+
+impl FormerPorts {
+    pub fn handle_news(&mut self, streaming: &[SocketAddrV4]) {
+        let streaming = BTreeSet::from_iter(streaming.iter().copied().map(SocketAddr::V4));
+        for (_, since) in self.silent_since.iter_mut().filter(|(it, _)| streaming.contains(&it.0.1)) {
+            (*since, self.look_at) = (Time::NEVER, Time::ZERO);
+        }
+    }
+
+    pub fn decide(&mut self, now: Time, table: &RoutingTable, records: &mut Vec<Record>) {
+        if std::mem::replace(&mut self.read_in, table.configured) != table.configured {
+            self.read(table);
+        } else if now < self.look_at {
+            return;
+        }
+        // A slot waits for a stream until its flow would have timed out, and as long again. The rest is for the report.
+        let wait =
+            table.longest.udp.max(table.config.timeouts.port_hold_down).max(FormerPort::CLIENT_IS_KEPT) * 5
+                / 2;
+        self.silent_since.values_mut().for_each(|since| *since = now.min(*since));
+        let quiet = self.silent_since.extract_if(.., |_, since| *since + wait <= now);
+        let quiet = Vec::from_iter(
+            quiet.map(|(FormerPort(port, protocol, vip, _), _)| FormerPort(port, protocol, vip, true)),
+        );
+        records.extend((!quiet.is_empty()).then_some(Record::PortsQuiet(quiet)));
+        self.look_at = self.silent_since.values().min().map_or(Time::NEVER, |&since| since + wait);
+    }
+
+    /// A port that still serves some VIP can get new clients. IPv6 is never translated.
+    fn read(&mut self, table: &RoutingTable) {
+        let serving = table
+            .steered_ports()
+            .filter(|&(_, protocol, role)| protocol != VipProtocol::Tcp && role == PortRole::Listed);
+        let serving = BTreeSet::from_iter(serving.map(|(port, ..)| port));
+        let gone = table.former_ports.iter().filter(|&&FormerPort(port, protocol, _, is_quiet)| {
+            !is_quiet && protocol != VipProtocol::Tcp && port.1.is_ipv4() && !serving.contains(&port)
+        });
+        self.silent_since =
+            gone.map(|&it| (it, self.silent_since.get(&it).copied().unwrap_or(Time::NEVER))).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use ferry_wire::table::Change;
+    use ferry_wire::{Config, ConfigFile, VERSION};
+
+    use super::*;
+
+    const FORWARD: &str =
+        "vips = [{ address = '192.0.2.1:99', tenant = 'default', backends = [{ address = '10.0.0.2:99' }] }]";
+
+    /// The seconds at which the port is logged as quiet.
+    fn quiet_at(is_listed: impl Fn(u64) -> bool, streams: impl Fn(u64) -> bool) -> Vec<u64> {
+        let with = toml::from_str::<ConfigFile>(FORWARD).unwrap().resolve([1, 2]).unwrap();
+        let without = Config { vips: Vec::new(), ..with.clone() };
+        let (mut table, mut watch) = (RoutingTable::new(0, with.clone()), FormerPorts::default());
+        table.format = VERSION;
+        let step = |&second: &u64| {
+            let config = if is_listed(second) { &with } else { &without };
+            table.apply(&Change::Configured { config: config.clone().into() });
+            if streams(second) {
+                watch.handle_news(&["10.0.0.2:99".parse().unwrap()]);
+            }
+            let mut records = Vec::new();
+            watch.decide(Time::ZERO + Duration::from_secs(second), &table, &mut records);
+            let Some(Record::PortsQuiet(ports)) = records.pop() else { return false };
+            table.apply(&Change::FormerPorts(ports));
+            assert!(table.steered_ports().map(|it| it.2).eq([PortRole::Quiet]));
+            true
+        };
+        (0..2000).filter(step).collect()
+    }
+
+    #[test]
+    fn a_port_is_quiet_five_minutes_after_each_removal_and_its_last_stream() {
+        assert_eq!(quiet_at(|_| false, |_| false), [300]);
+        assert_eq!(quiet_at(|_| false, |second| second <= 900 && second % 30 == 0), [1200]);
+        assert_eq!(quiet_at(|second| (200..700).contains(&second), |_| false), [1000]);
+        assert_eq!(quiet_at(|second| second == 500, |_| false), [300, 801]);
+    }
+}

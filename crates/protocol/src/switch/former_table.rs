@@ -1,0 +1,82 @@
+//! A switch that has restarted into a restored history offers its leader the table that was on its disk.
+//!
+//! If no node has outlived the log, only such files show what has changed hands since the backup. A restored history deals out
+//! its slots a lease after its switches have joined, so the leader has that long to compare them.
+
+use std::time::Duration;
+
+use ferry_wire::log::Predecessor;
+use ferry_wire::message::{Introduction, Message, Order, Report};
+use ferry_wire::table::RoutingTable;
+use ferry_wire::{CoordinatorId, Epoch, NodeId, Time};
+
+use super::Switch;
+use crate::Outbox;
+use crate::membership::Membership;
+
+const OFFER_EVERY: Duration = Duration::from_millis(100);
+
+pub struct FormerTable {
+    table: RoutingTable,
+    /// The coordinator that spoke last.
+    leader: CoordinatorId,
+    offer_at: Time,
+    is_asked_for: bool,
+}
+
+impl FormerTable {
+    pub fn new(table: RoutingTable) -> Self {
+        Self { table, leader: CoordinatorId(0), offer_at: Time::ZERO, is_asked_for: false }
+    }
+
+    /// Whether a tier that has this table may need it.
+    fn matters_to(&self, present: &RoutingTable) -> bool {
+        present.identity != self.table.identity
+            && present.identity.tier == self.table.identity.tier
+            && present.slots.iter().all(|slot| slot.epoch == Epoch(0))
+    }
+
+    pub fn handle_order(&mut self, from: CoordinatorId, order: &Order) {
+        self.leader = from;
+        match *order {
+            Order::SendTable => self.is_asked_for = true,
+            Order::Outlasted(lost) if lost == self.table.identity => self.offer_at = Time::NEVER,
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, now: Time, membership: &Membership, out: &mut Outbox) -> Time {
+        let mut send = |report| {
+            out.messages.push((
+                NodeId::Coordinator(self.leader),
+                None,
+                Message::Report(self.table.identity, report),
+            ))
+        };
+        if std::mem::take(&mut self.is_asked_for) {
+            send(Report::Table(self.table.clone().into()));
+        }
+        if now >= self.offer_at {
+            self.offer_at = now + OFFER_EVERY;
+            let mut history = Predecessor::reported_from(&self.table);
+            // An old file may list switches that were forgotten long ago, and the leader would wait for them.
+            history.switches.clear();
+            let (address, configured) = (membership.address(), Some(self.table.configured));
+            send(Report::Introduction(Introduction { address, history, configured, silent_owners: None }));
+        }
+        self.offer_at
+    }
+}
+
+impl Switch {
+    /// Offers the table once the switch has joined, and drops it once nobody needs it. Returns when to call it again.
+    pub(super) fn poll_former_table(&mut self, now: Time, out: &mut Outbox) -> Time {
+        let Some(mut former) = self.former_table.take_if(|_| self.life.is_some()) else { return Time::NEVER };
+        if !former.matters_to(self.membership.table()) {
+            return Time::NEVER;
+        }
+        let wake = former.poll(now, &self.membership, out);
+        self.former_table = (wake != Time::NEVER).then_some(former);
+        wake
+    }
+}

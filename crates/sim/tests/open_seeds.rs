@@ -1,0 +1,23 @@
+//! Seeds outside the samples of `seeds.rs` that meet an open bug. A change that redraws one may hide its bug without mending it.
+
+use ferry_sim::{Detail, run};
+
+fn assert_passes(seed: u64) {
+    if let Err(violation) = run(seed, None, Detail::Nothing).verdict {
+        panic!("{violation}");
+    }
+}
+
+// Known issue: journal/bugs/needless-fence.md
+#[test]
+#[should_panic(expected = "lost its flows, though no other worker was in reach")]
+fn a_worker_keeps_its_flows_while_no_other_is_in_reach() {
+    assert_passes(1944001322);
+}
+
+// Known issue: journal/bugs/shed-without-overload.md
+#[test]
+#[should_panic(expected = "its worker was never overloaded meanwhile")]
+fn nothing_is_shed_for_a_worker_that_is_not_overloaded() {
+    assert_passes(1944001727);
+}

@@ -1,0 +1,25 @@
++++
+status = "open"
+severity = "low"
+breaks = ["B1", "D61"]
+harm = "outage"
+summary = "While a next hop is down, the tier can fill a spare that this next hop ignores."
+when = "A next hop ignores a spare, and then stops answering every instance. The spare joins during the outage or just before it, or all coordinators restart during it, and the tier grows."
+effect = "Flows move to an instance whose packets that next hop will not take when it is back."
+remedy = "Mend the firewall, or drain the instance once `ferry status` shows that it is ignored."
++++
+
+# ignored-in-outage: a spare that a next hop ignores can be filled during that next hop's outage
+
+## How it showed
+A review of the fix for [ignored-filled](ignored-filled.md) found that this part remained. It has been shown by the tests below, and not on real processes.
+
+## Cause
+The leader knows that a next hop ignores a spare only if it has seen it answer another instance meanwhile. It keeps that in memory alone, for five minutes, and a new worker has no such history.
+
+## Fix
+None has been tried. To fill no spare during an outage would let a next hop that has died for good keep the tier from growing.
+
+## Tests
+- Expected to fail: `an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled` in `crates/sim/tests/races/size/destinations.rs`
+- Expected to fail: `an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next_hops_outage` in `crates/sim/tests/races/size/destinations.rs`

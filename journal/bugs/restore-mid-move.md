@@ -1,0 +1,23 @@
++++
+status = "mended"
++++
+
+# restore-mid-move: a restore undid a logged change that was in the backup
+
+## How it showed
+An independent test moved a VIP to backends on a new route while a switch was dead, so that the change waited. It took a backup, changed a quota, and lost the log. After the restore the old backends took 10 of 10 new connections.
+
+## Cause
+While a change waits, the nodes' tables keep the old VIPs and routes. The quota made such a table later than the backup, so [the comparison](../decisions/restore-comparison.md) took its old backends for the newer ones.
+
+## Fix
+The restore notes who held each resource while the change waited. Where a survivor still has that holder, the backup's counts as the later one.
+
+That alone would also bring back a change that had come into force and been undone. So the survivor must still announce one of the change's routes, if it had any, and must list no later removal of those hosts.
+
+## Cost
+A table does not say whether a change waits. One that waited only for a new peer, came into force, and was then undone comes back with the backup's backends: see [restored-undone-change](restored-undone-change.md). `ferry history` still lists the survivor's old values as not restored.
+
+## Tests
+- `a_move_of_backends_that_waited_at_the_backup_comes_back_unless_it_was_undone` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`
