@@ -85,9 +85,6 @@ pub enum Request {
     EditVip {
         name: Box<VipName>,
         edit: Box<VipEdit>,
-        /// The open flows that it would end, one line for each port. Each try looks for them afresh.
-        #[serde(skip)]
-        harms: Vec<String>,
         terms: ChangeTerms,
         key: Option<String>,
     },
@@ -131,6 +128,9 @@ pub struct ChangeTerms {
     /// Even if the change would drop live traffic.
     pub force: bool,
     pub author: Option<String>,
+    /// The open flows that the change would end, one line for each port. Each try looks for them afresh.
+    #[serde(skip)]
+    pub harms: Vec<String>,
 }
 
 impl ChangeTerms {

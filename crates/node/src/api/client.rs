@@ -48,6 +48,11 @@ pub enum Error {
     Unreachable(String),
 }
 
+/// The leader has changed nothing, and goes on with its search if it is asked again.
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0.error)]
+struct Unfinished(Problem);
+
 /// Tries each coordinator in turn until a leader answers or its patience runs out.
 #[derive(Clone)]
 pub struct Client {
@@ -84,7 +89,7 @@ impl Client {
         Self { token_source: Some((keys.into(), token)), ..self }
     }
 
-    /// How long each call keeps trying.
+    /// How long each call keeps trying while it makes no progress.
     pub fn with_timeout(self, timeout: Duration) -> Self {
         Self { timeout, ..self }
     }
@@ -325,7 +330,8 @@ impl Client {
         body: Option<&impl Serialize>,
         label: &str,
     ) -> Result<T, Error> {
-        let (began, key) = (Instant::now(), format!("{label}{}", fresh_key()));
+        let key = format!("{label}{}", fresh_key());
+        let (mut progress_at, mut slots_searched) = (Instant::now(), 0);
         loop {
             let turn = self.turn.load(Ordering::Relaxed);
             let endpoint = &self.endpoints[turn % self.endpoints.len()];
@@ -339,19 +345,24 @@ impl Client {
                 Ok(answer) => return answer,
                 Err(failure) => failure,
             };
-            if !failure.is::<Error>() {
-                self.turn.fetch_max(turn + 1, Ordering::Relaxed);
+            match failure.downcast_ref() {
+                Some(Unfinished(problem)) if problem.slots_searched > slots_searched => {
+                    (progress_at, slots_searched) = (Instant::now(), problem.slots_searched);
+                    continue;
+                }
+                Some(_) => {}
+                None => _ = self.turn.fetch_max(turn + 1, Ordering::Relaxed),
             }
-            if began.elapsed() >= self.timeout {
+            if progress_at.elapsed() >= self.timeout {
                 let silence = Error::Unreachable(format!("{}: {}", endpoint.address, failure.root_cause()));
-                return Err(failure.downcast().unwrap_or(silence));
+                return Err(failure.downcast().map_or(silence, |Unfinished(it)| Error::Rejected(it.error)));
             }
             std::thread::sleep(RETRY_AFTER);
         }
     }
 }
 
-/// The outer error is one that another try may cure. It is an [`Error`] if the leader itself has given it.
+/// The outer error is one that another try may cure. It is [`Unfinished`] if the leader itself has given it.
 async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result<Result<T, Error>> {
     let response = request.timeout(ATTEMPT_TIMEOUT).send().await?;
     let status = response.status();
@@ -361,14 +372,14 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
         return Ok(Ok(answer.map_err(|error| anyhow!("its answer cannot be read ({error}); {advice}"))?));
     }
     let is_unfinished = response.headers().contains_key(reqwest::header::RETRY_AFTER);
-    let Problem { error } = response.json().await.context(status)?;
+    let problem: Problem = response.json().await.context(status)?;
     match status {
-        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(Err(Error::Denied(error))),
+        StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(Err(Error::Denied(problem.error))),
         StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT => {
-            Ok(Err(Error::Rejected(error)))
+            Ok(Err(Error::Rejected(problem.error)))
         }
-        _ if is_unfinished => Err(Error::Rejected(error).into()),
-        _ => Err(anyhow!(error)),
+        _ if is_unfinished => Err(Unfinished(problem).into()),
+        _ => Err(anyhow!(problem.error)),
     }
 }
 

@@ -17,17 +17,20 @@ use utoipa::ToSchema;
 
 use super::server::READ_TIMEOUT;
 
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Problem {
     /// What is wrong, and how to put it right.
     pub error: String,
+    /// With `Retry-After`: how many slots the leader has searched for this request so far, once for each network.
+    #[serde(default, skip_serializing_if = "ferry_wire::format::is_default")]
+    pub slots_searched: u64,
 }
 
 pub enum Failure {
     Plain(StatusCode, String),
     NotLeading(NotLeading),
     /// The leader has changed nothing, and goes on if it is asked again. `Retry-After` tells this 503 from the others.
-    Unfinished(String),
+    Unfinished(Problem),
 }
 
 /// Rides on a response, to tell the relay where to try next.
@@ -53,9 +56,11 @@ impl Failure {
 impl IntoResponse for Failure {
     fn into_response(self) -> Response {
         match self {
-            Self::Plain(status, error) => (status, Json(Problem { error })).into_response(),
-            Self::Unfinished(error) => {
-                ([(RETRY_AFTER, "0")], Self::new(StatusCode::SERVICE_UNAVAILABLE, error)).into_response()
+            Self::Plain(status, error) => {
+                (status, Json(Problem { error, slots_searched: 0 })).into_response()
+            }
+            Self::Unfinished(problem) => {
+                (StatusCode::SERVICE_UNAVAILABLE, [(RETRY_AFTER, "0")], Json(problem)).into_response()
             }
             Self::NotLeading(hint) => {
                 let error = "no coordinator leads; check that a majority of the log is up, and ask again";

@@ -78,7 +78,7 @@ async fn pass_on(leader: &Endpoint, head: &Parts, body: Bytes) -> Option<Respons
     }
     let response = request.body(body).timeout(LEADER_TIMEOUT).send().await.ok()?;
     if response.headers().contains_key(header::RETRY_AFTER) {
-        return Some(Failure::Unfinished(response.json::<Problem>().await.ok()?.error).into_response());
+        return Some(Failure::Unfinished(response.json::<Problem>().await.ok()?).into_response());
     }
     let status = Some(response.status()).filter(|&status| status != StatusCode::SERVICE_UNAVAILABLE)?;
     Some((status, [(CONTENT_TYPE, "application/json")], response.bytes().await.ok()?).into_response())

@@ -9,6 +9,7 @@ use std::time::Duration;
 use ferry_protocol::receipts::{self, Receipts};
 use ferry_wire::api::{Request, Response};
 use ferry_wire::config::{Backend, Vip};
+use ferry_wire::survey::{Answer, Sight, Step};
 use ferry_wire::view::{SlotMap, SlotStatus};
 use ferry_wire::{ConfigFile, CoordinatorId, Epoch, Incarnation, Owner, VERSION, WorkerId};
 use parking_lot::Mutex;
@@ -83,6 +84,24 @@ fn a_client_of_a_follower_is_told_that_the_leader_cannot_finish_a_search() {
     // On a busy machine a try may time out.
     let mut answers = (0..5).map(|_| client.add_vip(port.parse().unwrap(), &forward(port)));
     assert!(answers.any(|it| matches!(it, Err(Error::Rejected(why)) if why.contains("--force"))));
+}
+
+#[test]
+fn a_search_that_makes_progress_outlasts_its_clients_patience() {
+    let pair = Pair::new(|request| match (silent_tier(request.clone()), request) {
+        (Response::Slots(map), _) => Response::Slots(SlotMap { slots: vec![map.slots[0]; 300], ..map }),
+        (_, Request::Query(..)) => {
+            std::thread::sleep(Duration::from_millis(20));
+            let sight = Sight::Walked(Step::default());
+            Response::Answer(Answer { incarnation: Incarnation(1), version: 1, sight })
+        }
+        (_, Request::EditVip { .. }) => Response::Rejected("the search is over".into()),
+        (response, _) => response,
+    });
+    let (client, port) =
+        (Client::new(&pair.1[..1], pair.0.path(), pair.token()).unwrap(), "203.0.113.1:2000");
+    let answer = client.with_timeout(Duration::from_secs(4)).add_vip(port.parse().unwrap(), &forward(port));
+    assert_eq!(answer.err().unwrap().to_string(), "the search is over");
 }
 
 #[test]

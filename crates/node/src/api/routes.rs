@@ -14,7 +14,7 @@ use utoipa::{IntoParams, OpenApi};
 
 use super::failure::{Failure, NotLeading, Problem};
 use super::server::Asker;
-use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, keys, looking, tenants, upgrade};
+use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, keys, looking, port_search, tenants, upgrade};
 
 const MAX_KEY_BYTES: usize = 128;
 const MAX_AUTHOR_CHARACTERS: usize = 64;
@@ -198,7 +198,10 @@ async fn configure(
     let expect = expect.map(|expect| expect.resolve_running(running.hash_key)).transpose()?;
     let revision = expect.map(|expect| expect.revision()).or(config.revision.take());
     let config = Box::new(config.resolve(running.hash_key)?);
-    let terms = ChangeTerms { revision, force, author: author.map(printable) };
+    let is_stale = || revision.as_ref().is_some_and(|read| *read != running.revision());
+    let ports = if force || is_stale() { Vec::new() } else { config.ports_taken_since(&running) };
+    let harms = Vec::from_iter(port_search::harm(&asker, ports, &key).await?);
+    let terms = ChangeTerms { revision, force, author: author.map(printable), harms };
     let logged = ask!(asker, Request::Configure { config, terms, key } => Config)?;
     let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
     Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*logged))))

@@ -118,7 +118,7 @@ async fn apply(
     force: bool,
     author: Option<String>,
 ) -> Outcome {
-    let terms = ChangeTerms { revision: None, force, author: author.map(printable) };
+    let terms = ChangeTerms { force, author: author.map(printable), ..ChangeTerms::default() };
     let status = ask!(asker, Request::SetTenant { edit: edit.into(), terms, key: key(headers)? } => Status)?;
     Ok((if status.awaited.is_empty() { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(*status)))
 }

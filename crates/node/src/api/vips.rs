@@ -186,8 +186,8 @@ impl Editor {
         let ports = new.map(|new| new.ports_taken_since(&old)).unwrap_or_default();
         // It is the leader that refuses, so that the refusal is logged under the request's key.
         let harms = Vec::from_iter(port_search::harm(&asker, ports, &key).await?);
-        let terms = ChangeTerms { revision: None, force, author: author.map(printable) };
-        change(&asker, Request::EditVip { name: name.into(), edit: edit.into(), harms, terms, key }).await
+        let terms = ChangeTerms { revision: None, force, author: author.map(printable), harms };
+        change(&asker, Request::EditVip { name: name.into(), edit: edit.into(), terms, key }).await
     }
 
     async fn remove(self, name: VipName, backends: Vec<SocketAddr>) -> Answer<VipChange> {

@@ -58,7 +58,8 @@ fn backend(host: u8) -> SocketAddr {
 
 fn edit(edit: VipEdit, harms: &[&str], key: &str) -> Request {
     let (name, harms) = (Box::new(VIP.parse().unwrap()), harms.iter().map(|&it| it.into()).collect());
-    Request::EditVip { name, edit: edit.into(), harms, terms: ChangeTerms::default(), key: Some(key.into()) }
+    let terms = ChangeTerms { harms, ..ChangeTerms::default() };
+    Request::EditVip { name, edit: edit.into(), terms, key: Some(key.into()) }
 }
 
 fn add(backends: &[SocketAddr]) -> VipEdit {

@@ -7,6 +7,7 @@ use ferry_wire::config::{HealthCheck, VipStatus};
 use ferry_wire::packet::build::Transport;
 use ferry_wire::survey::Survey;
 use nix::sys::signal::Signal;
+use serde_json::json;
 
 use super::flows::SYN;
 use super::hosts::{SERVER, VIP, tenant};
@@ -73,6 +74,24 @@ fn a_port_that_has_a_translated_flow_becomes_a_backends_only_by_force() {
     scene.shell.fails(&forward("tcp"), 2, "would be ended");
     scene.shell.ok(&forward("udp"));
     scene.shell.ok(&format!("{} --force", forward("tcp")));
+}
+
+#[test]
+fn so_it_does_if_a_request_replaces_the_whole_configuration() {
+    let (scene, host) = (Scene::new(""), tenant(1));
+    scene.hosts.pass(Side::Tenants, host, SERVER, SYN);
+    let mut config = scene.shell.json::<serde_json::Value>("config");
+    let vip = json!({ "address": "198.51.100.9:22", "tenant": "default", "backends": [{ "address": host }] });
+    config["vips"].as_array_mut().unwrap().push(vip);
+    let put = |force: bool| {
+        let body = json!({ "config": config, "force": force }).to_string();
+        let mut answers =
+            (0..20).map(|_| scene.send_with_key(&force.to_string(), "PUT", "/v1/config", &body));
+        answers.find(|&(status, _)| status != 503).unwrap()
+    };
+    let (status, answer) = put(false);
+    assert!(status == 409 && answer.to_string().contains("would be ended"), "{status}: {answer}");
+    assert!([200, 202].contains(&put(true).0));
 }
 
 #[test]

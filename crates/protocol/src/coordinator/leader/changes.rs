@@ -35,8 +35,8 @@ pub fn decide(
         Request::SetTenant { edit, terms, .. } => {
             edit.applied_to(cluster.config()).and_then(|config| configure::decide(context, &config, terms))
         }
-        Request::EditVip { name, edit, harms, terms, .. } => {
-            vip_edits::edit(context, **name, edit, harms, terms).map(note_differences)
+        Request::EditVip { name, edit, terms, .. } => {
+            vip_edits::edit(context, **name, edit, terms).map(note_differences)
         }
         Request::RemoveVip { name, backends, all, author, .. } => {
             vip_edits::remove(context, *name, backends, *all, author.clone()).map(note_differences)

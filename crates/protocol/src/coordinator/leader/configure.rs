@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use ferry_wire::api::{ChangeTerms, ConfigChange};
+use ferry_wire::config_change::refuse_harms;
 use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::Record;
 use ferry_wire::{Config, InstanceId};
@@ -45,6 +46,7 @@ pub fn decide_in(
     rollout::check_removals(context.now, config, cluster, context.detector)?;
     if !terms.force {
         config.check_harmless(old, most_flows(context))?;
+        refuse_harms(&terms.harms)?;
         // That format applies the tenants by themselves, beside the old routes.
         if cluster.table.format == FIRST_TAGGED && config.prefixes_beside_tenants(old).is_some() {
             Config { edge: old.edge.clone(), ..config.clone() }.check_harmless(old, most_flows(context))?;

@@ -14,19 +14,12 @@ use super::{configure, rollout};
 /// The records of a change and the differences that they make, or else why it is refused.
 type Decision = Result<(Vec<Record>, Vec<String>), String>;
 
-/// `harms` are those that were found among the open flows.
-pub fn edit(
-    context: &LeaderContext,
-    name: VipName,
-    edit: &VipEdit,
-    harms: &[String],
-    terms: &ChangeTerms,
-) -> Decision {
+pub fn edit(context: &LeaderContext, name: VipName, edit: &VipEdit, terms: &ChangeTerms) -> Decision {
     let old = context.cluster.config();
     let new = edit.applied_to(old, name).map_err(|error| error.to_string())?;
     let records = configure::decide(context, &new, &ChangeTerms { force: true, ..terms.clone() })?;
     if !terms.force && !records.is_empty() {
-        refuse_harms(&[harms, &edit.harms(old, &new)].concat())?;
+        refuse_harms(&[&terms.harms[..], &edit.harms(old, &new)].concat())?;
     }
     Ok((records, new.differences(old)))
 }
