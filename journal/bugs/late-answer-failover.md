@@ -19,7 +19,7 @@ A balanced lookup passes no answer whose identifier it has not sent, if its back
 
 Simple clients use one identifier for ever, so that is not enough. The NAT held a port down only towards the VIP that it had asked. It now also avoids that port towards the tier's other VIPs, and uses one order of ports towards all of them, so that its own successor avoids it too. This part takes effect once format 8 is finalized, since an owner and its successor must agree on the order.
 
-To hold the port down towards all VIPs without exception would be exact. But all DNS VIPs together would then get only one resolver's share of a public address, with no fault. [A narrow case](late-answer-same-id.md) is therefore left.
+To hold the port down towards all VIPs without exception would be exact. But all DNS VIPs together would then get only one resolver's share of a public address, with no fault. [A narrow case](late-answer-same-id.md) was therefore left, and has since been mended.
 
 ## Cost
 

@@ -1,26 +1,29 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D105", "N59", "N1"]
-harm = "wrong answer"
-summary = "After a failover, with ports short, a late answer can reach another tenant's lookup that has the same identifier."
-when = "Two DNS or NTP VIPs share a backend, and tenants make about 200 or more lookups a second at them for each public address. An instance dies, and the backend then answers an earlier lookup late or twice. The port's new lookup is at the other VIP, and has the same identifier or more than three."
-effect = "One tenant receives the answer to another tenant's lookup."
-remedy = "Give each VIP a backend address or port of its own."
+status = "mended"
 +++
-# After a failover, a late answer can reach another tenant's lookup that has the same identifier
+# After a failover, a late answer could reach another tenant's lookup that had the same identifier
 
-Found by a reading of the fix of [late-answer-failover](late-answer-failover.md), of which this is what is left.
+Found by a reading of the fix of [late-answer-failover](late-answer-failover.md).
+
+## How it showed
+
+In a test of slots, lookups with one identifier used up a public address's ports towards one DNS VIP, and the balancer's slots failed over. 1,000 other sockets then asked a second VIP with the same backend, and the backend repeated its old answers. All 1,000 got one.
 
 ## Cause
 
-The balancer's notes of identifiers die with its slot. The NAT keeps the port from other VIPs, but only until the ports that it would try first are used up. The rate in the header is by arithmetic, for a pool that has little else in it. A record holds three identifiers, so a flow that has had more passes any answer.
-Until format 8 is finalized the NAT's part is not in force, and any rate will do.
+The balancer's notes of identifiers die with its slot. The NAT kept the port from other VIPs, but only until the ports that it would try first were used up.
 
-## A fix to try
+## Fix
 
-Hold each identifier down in the NAT's slot towards all VIPs, and filter the new flow's answers there. Clients with one fixed identifier would then share 330 lookups a second for each address among all VIPs.
+The NAT holds each identifier down towards all VIPs, or the whole port if a flow had more identifiers than its record holds. A port that has lately asked one VIP goes to another's lookup only under a new identifier, and the NAT passes that flow no answer with an old one.
+A VIP at another port counts too, if it shares a backend with one at port 53 or 123. If the NAT's own slot dies, its successor uses other ports, since it has one order towards all these VIPs.
+
+This takes effect [once format 8 is finalized](unmended-in-format-7.md). A client outside the tier can still get, after a failover, a late answer to its own port's earlier query at another VIP, if it repeats the identifier.
+
+## Cost
+
+By arithmetic. Clients with one fixed identifier share 330 lookups a second for each public address among all the tier's DNS VIPs, where each VIP had as many. Other UDP to those VIPs shares that too. Each hairpinned lookup leaves 9 more bytes for each identifier, for two minutes.
 
 ## Tests
 
-`nor_does_a_successor_pass_one_that_has_the_new_lookups_identifier` in `crates/flows/tests/slot/queries.rs` shows the balancer's part, and is expected to fail.
+- `nor_does_a_late_answer_reach_another_tenants_lookup_that_has_its_identifier` in `crates/flows/tests/slot/queries.rs`

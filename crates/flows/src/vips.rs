@@ -12,6 +12,7 @@ use crate::aliases::Aliases;
 use crate::balance::Candidate;
 use crate::hash::Hasher;
 use crate::record::{Flow, Kind, Tuple, Way};
+use crate::timeouts::is_query_port;
 
 /// A VIP for both protocols is here twice.
 #[derive(Clone, Debug)]
@@ -22,6 +23,8 @@ pub struct Vips {
     ipv4_candidates: HashSet<(u128, Network)>,
     /// For each backend that is not gone, its VIP, or None if it has several that take UDP.
     udp_vips: HashMap<SocketAddr, Option<SocketAddr>>,
+    /// For each VIP that shares a backend's UDP with one at the port of DNS or NTP, that port.
+    query_ports: HashMap<SocketAddr, u16>,
 }
 
 /// One VIP, for one protocol.
@@ -52,7 +55,15 @@ impl Vips {
                 udp_vips.entry(backend.address).and_modify(|it| *it = None).or_insert(Some(vip.address));
             }
         }
-        Self { ipv4_candidates: ipv4_candidates(&services), services, addresses, udp_vips }
+        let query_ports = query_ports(config);
+        Self { ipv4_candidates: ipv4_candidates(&services), services, addresses, udp_vips, query_ports }
+    }
+
+    /// The port of DNS or NTP under which this server's answers may come, if any.
+    pub fn query_port_of(&self, server: SocketAddrV4) -> Option<u16> {
+        Some(server.port())
+            .filter(|&it| is_query_port(it))
+            .or_else(|| self.query_ports.get(&server.into()).copied())
     }
 
     /// Whether this backend's UDP can only be for clients of this VIP.
@@ -130,6 +141,13 @@ fn service_key(vip: SocketAddr, kind: Kind) -> (u128, u32) {
 fn candidate_key(vip: SocketAddrV4, kind: Kind, backend: SocketAddrV4) -> u128 {
     let word = |end: SocketAddrV4| u128::from(end.ip().to_bits()) << 16 | u128::from(end.port());
     word(vip) << 64 | word(backend) << 8 | kind as u128
+}
+
+fn query_ports(config: &Config) -> HashMap<SocketAddr, u16> {
+    let udp = config.vips.iter().filter(|vip| vip.protocol != VipProtocol::Tcp);
+    let pairs = udp.flat_map(|vip| vip.backends.iter().map(|it| (it.address, vip.address)));
+    let answering = HashMap::from_iter(pairs.clone().filter(|(_, vip)| is_query_port(vip.port())));
+    pairs.filter_map(|(backend, vip)| Some((vip, answering.get(&backend)?.port()))).collect()
 }
 
 fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, Network)> {

@@ -547,15 +547,50 @@ fn backends_that_have_one_address_in_two_networks_share_no_note_of_a_lookup() {
     assert_eq!(tier.forwards(Outside, &udp(HAIRPINNED, OTHER_DNS), Tenants).source, HAIRPINNED);
 }
 
-// Known issue: journal/bugs/late-answer-same-id.md
+/// Takes a tenant's query through the NAT and the balancer. Gives the client that the backend sees, unless it is refused.
+fn hairpin(nat: &mut Tier, balancer: &mut Tier, query: &[u8]) -> Option<SocketAddrV4> {
+    let (Verdict::Forward(_), query) = nat.send(Tenants, query) else { return None };
+    let (Verdict::Forward(_), query) = balancer.send(Outside, &query) else { return None };
+    Some(Seen::read(&query).source)
+}
+
+/// The way back. Gives the socket that the answer reaches.
+fn answer_reaches(nat: &mut Tier, balancer: &mut Tier, port: SocketAddrV4, id: u16) -> Option<SocketAddrV4> {
+    let answer = datagram(BACKEND, port, &dns(id, true));
+    let (Verdict::Forward(_), answer) = balancer.send(Backends, &answer) else { return None };
+    let (Verdict::Forward(_), answer) = nat.send(Outside, &answer) else { return None };
+    Some(Seen::read(&answer).destination)
+}
+
+/// Lookups with identifier 1 use up the ports, and the balancer's instance dies. Then others ask the second VIP.
 #[test]
-#[should_panic(expected = "the dead owner's answer passed")]
-fn nor_does_a_successor_pass_one_that_has_the_new_lookups_identifier() {
-    assert_eq!(ask(&mut Tier::new(&two_dns_vips(1)), DNS, 1), Some(HAIRPINNED));
-    let mut successor = Tier::successor(&two_dns_vips(1));
-    successor.wait(SECOND * 9);
-    ask(&mut successor, OTHER_DNS, 1);
-    assert!(!backend_passes(&mut successor, &dns(1, true)), "the dead owner's answer passed");
+fn nor_does_a_late_answer_reach_another_tenants_lookup_that_has_its_identifier() {
+    for (first, ids) in [(53, &[1][..]), (53, &[2, 1]), (53, &[2, 3, 4, 5]), (5353, &[1])] {
+        let (mut config, first) = (two_dns_vips(16), SocketAddrV4::new(*DNS.ip(), first));
+        config.vips[0].address = first.into();
+        let (nat, dead) = (&mut Tier::new(&config), &mut Tier::new(&config));
+        let query = |n, vip, id| datagram(nth_of_many(TENANT, n), vip, &dns(id, false));
+        let old = Vec::from_iter((0..45_000).filter_map(|n| {
+            hairpin(nat, dead, &query(n, first, 1)).filter(|&it| answer_reaches(nat, dead, it, 1).is_some())
+        }));
+        let successor = &mut Tier::successor(&config);
+        for tier in [&mut *nat, successor] {
+            tier.wait(SECOND * 9);
+            tier.expire();
+        }
+        let mut answered = 0;
+        for n in 50_000..51_000 {
+            let ports =
+                Vec::from_iter(ids.iter().map(|&id| hairpin(nat, successor, &query(n, OTHER_DNS, id))));
+            answered += ports[0].and_then(|port| answer_reaches(nat, successor, port, ids[0])).iter().count();
+        }
+        let crossed = old.iter().filter_map(|&port| answer_reaches(nat, successor, port, 1)).count();
+        assert_eq!(crossed, 0, "late answers of {first} reached lookups with {ids:?}");
+        assert!(
+            ids[0] == 1 || answered == 1000,
+            "only {answered} lookups with a new identifier were answered"
+        );
+    }
 }
 
 #[test]
