@@ -16,7 +16,7 @@ A successor refused those ports for `timeouts.dns_ntp`, though such flows last `
 
 After `dns_ntp` it admits only real DNS and NTP queries. All else has the quarantine of ordinary UDP, and its servers' packets are noted for as long.
 
-A socket that sends nothing but queries, and sends none in those 5 s, [still gets a new port](dns-socket-remapped.md) with its next one. Its packet is the same as a new socket's, which must be admitted by then.
+A socket that sends nothing but queries, and sends none in those 5 s, is [another matter](dns-socket-remapped.md). Its packet is the same as a new socket's, which must be admitted by then.
 
 ## Cost
 

@@ -92,6 +92,32 @@ def heir_classes():
             expect(refused < lives[kind] + 0.4, text, "D49")
 
 
+@case("dns-socket", "B13", 20, "dns-socket-remapped")
+@case("dns-socket:with-leader", "B13", 25, "dns-socket-remapped", with_leader=True)
+def dns_socket(with_leader: bool = False) -> None:
+    """A socket that has made many lookups gets an error before another port, though it is silent through the quarantine."""
+    question = bytes([0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1])
+    query, answer = b"\0\1\1\0" + question, b"\0\1\x81\0" + question
+
+    def look_up(hosts: range) -> int:
+        out = passed(t.burst(TENANTS, (udp(tenant(n), DNS, query) for n in hosts)), OUTSIDE, UDP)
+        t.burst(OUTSIDE, (udp(DNS, it.src, answer) for it in out))
+        return len(out)
+
+    with Tier(instances=1) as t:
+        old = range(1, 501)
+        require([look_up(old) for _ in range(4)] == [500] * 4, "the first lookups did not all pass")
+        coordinators = [name for name in t.pids if name.startswith("coordinator")]
+        t.signal("KILL", "instance-0", *(it for it in coordinators if with_leader and "_leading 1" in t.page(it)))
+        sleep(18 if with_leader else 12)
+        require(look_up(range(1001, 1501)) == 500, "new sockets are still refused")
+        remapped = look_up(old)
+        expect(remapped == 0, f"{remapped} of 500 sockets got another port with no error")
+        sleep(1.5)
+        served = look_up(old)
+        expect(served == 500, f"{served} of 500 were served when they tried again")
+
+
 @case("late-dns", "B7 D51", 18, before=24000, after=24000)
 @case("late-dns:full", "B7", 20, "late-dns", before=50000, after=50000)
 @case("late-dns:fuller", "B7", 20, "late-dns", before=56000, after=16000, wait=10.5)

@@ -344,19 +344,68 @@ fn a_server_that_streams_after_a_lookup_has_ended_reaches_no_later_client() {
     }
 }
 
+/// A tenant's socket and a VIP's client have this dialogue. Gives the successor of an owner that dies so much later.
+fn successor_after(dialogue: &str, lives_on: Duration) -> Tier {
+    let (mut tier, mut port) = (Tier::new(&with_defaults(1)), TENANT);
+    for turn in dialogue.chars() {
+        if turn == 'q' {
+            port = tier.maps(&udp(TENANT, RESOLVER));
+            tier.balances(&udp(CLIENT, DNS));
+        } else {
+            tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
+            tier.forwards(Backends, &datagram(BACKEND, CLIENT, &dns(1, true)), Outside);
+        }
+    }
+    let report = tier.cx.lasting_queries.take_report(tier.cx.now + lives_on, 100);
+    let mut successor = Tier::successor(&with_defaults(1));
+    successor.slots[0].note_lost_queries(&Vec::from_iter(report.iter().map(|it| it.digest)), &successor.cx);
+    moved(successor, &with_defaults(1), Duration::ZERO)
+}
+
+#[test]
+fn a_socket_whose_flow_outlasts_the_quarantine_has_an_error_before_it_gets_another_port() {
+    for (dialogue, silent_s, is_live) in
+        [("qaqaqaq", 6, true), ("qaqaqa", 119, true), ("q", 29, true), ("qa", 6, false), ("qaqa", 6, false)]
+    {
+        let mut successor = successor_after(dialogue, SECOND);
+        successor.wait(SECOND * silent_s);
+        successor.maps(&udp(nth(TENANT, 1), RESOLVER));
+        for _ in 0..2 * usize::from(is_live) {
+            successor.answers(Tenants, &udp(TENANT, RESOLVER), Discard::Quarantine);
+            successor.answers(Outside, &udp(CLIENT, DNS), Discard::Quarantine);
+            successor.wait(SECOND / 2);
+        }
+        successor.maps(&udp(TENANT, RESOLVER));
+        successor.balances(&udp(CLIENT, DNS));
+    }
+}
+
+#[test]
+fn a_busy_socket_is_reported_twice_a_minute_and_always_for_longer_than_it_lasts() {
+    let (mut tier, mut reports, mut until_s) = (Tier::new(&with_defaults(1)), 0, 0);
+    for second in 0..600 {
+        let port = tier.maps(&udp(TENANT, RESOLVER));
+        tier.wait(SECOND);
+        for flow in tier.cx.lasting_queries.take_report(tier.cx.now, 100) {
+            (reports, until_s) = (reports + 1, second + 1 + flow.lasts_s);
+        }
+        assert!(until_s >= second + if second < 2 { 30 } else { 120 }, "at {second} s");
+        tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
+    }
+    assert!(reports <= 22, "{reports}");
+}
+
 // Known issue: journal/bugs/dns-socket-remapped.md
 #[test]
 #[should_panic(expected = "it was remapped")]
-fn a_socket_that_has_made_many_lookups_is_not_remapped_by_a_failover() {
-    let (mut tier, mut successor) = (Tier::new(&with_defaults(1)), Tier::successor(&with_defaults(1)));
-    let port = tier.maps(&udp(TENANT, RESOLVER));
-    for _ in 0..3 {
-        tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
-        tier.maps(&udp(TENANT, RESOLVER));
-    }
+fn nor_is_a_socket_remapped_whose_owner_died_before_it_could_report_it() {
+    let mut successor = successor_after("q", Duration::ZERO);
     successor.wait(SECOND * 6);
-    let (verdict, out) = successor.send(Tenants, &udp(TENANT, RESOLVER));
-    assert!(verdict != Verdict::Forward(Outside) || Seen::read(&out).source == port, "it was remapped");
+    assert_ne!(
+        successor.send(Tenants, &udp(TENANT, RESOLVER)).0,
+        Verdict::Forward(Outside),
+        "it was remapped"
+    );
 }
 
 const OTHER_DNS: SocketAddrV4 = end([192, 0, 2, 2], 53);

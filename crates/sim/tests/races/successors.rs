@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Medium, Severs, Site, Storm, Way};
-use ferry_sim::traffic::SERVER;
+use ferry_sim::traffic::{CLIENT, Class, SERVER};
 use ferry_sim::{Detail, Dice, Rings, Setup, Transcript, Violation, World, ms, us};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::table::RoutingTable;
@@ -30,6 +30,25 @@ fn expect_reset(script: &mut Script, flow: usize, switch: u16) {
     let before = refused(script);
     script.world.traffic.talk_through(flow, SERVER, SwitchId(switch));
     assert!(refused(script.wait(ms(50))) > before, "there is no reset\n{}", script.world.transcript);
+}
+
+/// The second time the leader dies too.
+#[test]
+fn a_socket_that_has_made_many_lookups_is_not_remapped_by_a_failover() {
+    for dead in [&[A][..], &[A, LEADER]] {
+        let mut setup = Setup::plain(1);
+        (setup.config.timeouts.udp, setup.config.timeouts.dns_ntp) = (s(30), s(2));
+        let mut script = Script::silent(setup, 0);
+        let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
+        (0..4).for_each(|_| script.wait(ms(10)).world.traffic.talk_both_ways(flow));
+        script.wait(ms(200)).now(dead, Harm::Crash, FOR_GOOD).wait(s(15));
+        for _ in 0..2 {
+            script.world.traffic.talk(flow, CLIENT);
+            script.wait(s(2));
+            assert_eq!(script.counter(B, "refused_total") + script.counter(C, "refused_total"), 1);
+        }
+        script.end();
+    }
 }
 
 /// The second time the other coordinators hear every instance.
