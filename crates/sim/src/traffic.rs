@@ -52,7 +52,7 @@ pub struct Flow {
     pub target: SocketAddrV4,
     pub slot: SlotId,
     /// Whether its packets are DNS messages.
-    is_dns: bool,
+    pub is_dns: bool,
 }
 
 /// Flows without a handshake that have one timeout.
