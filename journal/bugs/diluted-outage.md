@@ -13,7 +13,7 @@ A switch compared the silent instances with those that served at the moment. Thr
 ## Fix
 An outage goes on while it is one among the instances as they were when it began.
 An independent test then scaled 0.2 s after the cut, before any switch saw the outage. So an instance that was a spare within the last lease also counts as one.
-That passes its unit test, but the case still fails on real processes. A switch also keeps all this only in memory. [diluted-by-restart](diluted-by-restart.md) has both.
+The leader had to count in the same way, and a switch keeps all this only in memory. [diluted-by-restart](diluted-by-restart.md) has both.
 
 ## Cost
 If those instances have really died, filling spares no longer shortens the 30 s.

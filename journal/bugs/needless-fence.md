@@ -1,24 +1,22 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D45", "D47"]
-harm = "outage"
-summary = "A worker can be fenced, and lose its flows, though no other worker was in reach while it was not."
-when = "It is not known. One of 4,457 fresh seeds of overload with faults showed it."
-effect = "The worker's flows end, though waiting would have kept them."
-remedy = "None is known. Clients must connect again."
+status = "mended"
 +++
 
-# needless-fence: a worker lost its flows though no other was in reach
+# needless-fence: a worker lost its flows though no other had a lease
 
 ## How it showed
-In seed 1944001322 of the simulator, during [a run of fresh seeds](../decisions/redrawn-seeds.md). It has not been tried on real processes.
+In seed 1944001322 of the simulator, during [a run of fresh seeds](../decisions/redrawn-seeds.md). The leader and one worker froze, and one switch of two restarted, so every lease lapsed.
+The next leader fenced the frozen worker with its first writes.
 
 ## Cause
-It has not been traced. `simulate replay 1944001322` prints the run.
+A fence waits until another worker can take the slots. The leader asked only whether it and the switches heard that other worker, and not whether anybody's renewals reached it.
 
 ## Fix
-None has been tried. A change that redraws the seed can make its test pass without mending the bug.
+A worker counts as a possible successor only while it holds a lease, or has just told of a renewal from the leader.
+
+## Cost
+After every lease has lapsed, a dead worker is fenced one renewal later.
 
 ## Tests
-- Expected to fail: `a_worker_keeps_its_flows_while_no_other_is_in_reach` in `crates/sim/tests/open_seeds.rs`
+- `a_worker_keeps_its_flows_while_no_other_can_get_a_lease` in `crates/sim/tests/races/outages.rs`
+- `a_worker_keeps_its_flows_while_no_other_is_in_reach` in `crates/sim/tests/open_seeds.rs`

@@ -1,7 +1,7 @@
-//! A switch's list of the workers that it lost in an outage, and for how long it asks the leader to wait for each.
+//! The workers that a node lost in an outage, and for how long the leader should wait for each.
 //!
-//! The switches keep this, and not the leader, because they watch an outage from its start to its end. A leader may be
-//! elected, or even started, just as the links come back.
+//! The leader goes by the switches' lists, because they watch an outage from its start to its end, and a leader may be
+//! elected, or even started, just as the links come back. Each coordinator keeps one too, in case the switches restart.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,7 +43,7 @@ impl Missing {
         let at_present = census.0.iter().map(|(&id, it)| (id, it.serves)).collect();
         let views = [std::mem::take(&mut self.at_first), a_lease_ago, at_present];
         self.at_first = views.into_iter().find(shows_outage).unwrap_or_default();
-        let is_outage = !self.at_first.is_empty();
+        let is_outage = self.is_outage();
         // While nobody is heard, nobody could inherit, so there is nothing to gain by giving up.
         let spent = if census.hears_any() { elapsed } else { Duration::ZERO };
 
@@ -69,8 +69,16 @@ impl Missing {
 
     /// The workers that the leader should not fence yet, each with the time that it has left as things stand.
     pub fn awaited(&self, now: Time) -> Vec<(Owner, Duration)> {
-        let left = self.workers.iter().map(|(&worker, &left)| (worker, left.min(self.grace_ends_at - now)));
-        left.filter(|(_, left)| !left.is_zero()).collect()
+        self.workers.keys().filter_map(|&worker| Some((worker, self.awaits(now, worker)?))).collect()
+    }
+
+    pub fn awaits(&self, now: Time, worker: Owner) -> Option<Duration> {
+        Some((self.grace_ends_at - now).min(*self.workers.get(&worker)?)).filter(|left| !left.is_zero())
+    }
+
+    /// As of the last review.
+    pub fn is_outage(&self) -> bool {
+        !self.at_first.is_empty()
     }
 }
 

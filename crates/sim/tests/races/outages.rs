@@ -343,9 +343,7 @@ fn a_scale_during_an_outage_fences_nobody() {
     script.end();
 }
 
-// Known issue: journal/bugs/diluted-by-restart.md
 #[test]
-#[should_panic(expected = "log: fenced")]
 fn nor_does_a_scale_after_which_most_switches_restart() {
     // This scene shows the bug only on links that use datagrams.
     let rings = on_rings().then_some(ferry_sim::Rings { bytes: 0, ..ferry_sim::Rings::PLAIN });
@@ -354,6 +352,51 @@ fn nor_does_a_scale_after_which_most_switches_restart() {
     script.unplug(&workers(0..3), s(22)).wait(s(4)).begin(Goal::Scale(6)).wait(s(2));
     script.now(&SWITCHES[..1], Harm::Crash, ms(100)).wait(s(2)).now(&SWITCHES[1..2], Harm::Crash, ms(100));
     script.expect_of(&["fenced"], s(20), &[]);
+}
+
+// Known issue: journal/bugs/diluted-by-restart.md
+#[test]
+#[should_panic(expected = "log: fenced")]
+fn nor_does_one_after_which_the_coordinators_restart_too() {
+    let mut script = Script::silent(Setup { threads: vec![1; 6], ..Setup::plain(30) }, 0);
+    script.begin(Goal::Scale(5)).skip(s(5)).unplug(&workers(0..3), s(22)).begin(Goal::Scale(6)).wait(s(4));
+    script.now(&[SWITCHES, COORDINATORS].concat(), Harm::Crash, ms(100)).expect_of(&["fenced"], s(20), &[]);
+}
+
+/// The spare is filled before any node has missed an instance.
+#[test]
+fn nor_does_a_scale_just_as_the_outage_begins() {
+    for after in [0, 200, 500].map(ms) {
+        let mut script = Script::silent(Setup { threads: vec![1; 6], ..Setup::plain(30) }, 0);
+        script
+            .begin(Goal::Scale(5))
+            .skip(s(5))
+            .unplug(&workers(0..3), s(22))
+            .wait(after)
+            .begin(Goal::Scale(6));
+        assert_eq!(script.wait(ms(900) - after).serving().len(), 6, "{}", script.world.transcript);
+        script.expect_of(&["fenced"], s(24), &[]).end();
+    }
+}
+
+#[test]
+fn instances_that_have_died_are_failed_over_after_thirty_seconds_though_switches_restart() {
+    let mut script = tier(5, 1);
+    script.now(&workers(0..3), Harm::Crash, FOR_GOOD).wait(s(4)).begin(Goal::Scale(6)).wait(s(2));
+    assert_eq!(script.serving().len(), 6);
+    SWITCHES.iter().for_each(|&it| _ = script.now(&[it], Harm::Crash, ms(100)).wait(s(2)));
+    assert_eq!(script.expect_of(&["fenced"], s(18), &[]).wait(s(2)).serving(), [3, 4, 5]);
+}
+
+/// One switch of two misses the workers, so only the leader can renew, and its renewals do not reach the spares.
+#[test]
+fn a_worker_keeps_its_flows_while_no_other_can_get_a_lease() {
+    let mut setup = Setup::plain(1);
+    setup.config.switches = 2;
+    let mut script = Script::silent(setup, 0);
+    script.skip(s(3)).now(&[A], Harm::Freeze, ms(2600));
+    script.spare_the_witnesses().now(&SWITCHES[..1], cut(&[[A, B, C], COORDINATORS].concat()), s(4));
+    script.now(&COORDINATORS, mute(&[B, C], STALLS), s(4)).keeps_every_flow(s(8));
 }
 
 /// TCP backs off all through the gap, so the leader hears nothing between the cuts.

@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use ferry_wire::failover::{FailoverHold, HoldReason};
 use ferry_wire::log::Record;
-use ferry_wire::{NodeId, Owner, Time, WorkerId};
+use ferry_wire::{Incarnation, NodeId, Owner, SwitchId, Time, WorkerId};
 
 use super::{Contact, FailureDetector};
 use crate::coordinator::state::ClusterState;
-use crate::outage::{Census, Sighting};
+use crate::outage::{Missing, Sighting};
 use crate::timing::{Timing, with_drift};
 
 /// A worker asks eight times a lease, so from the first of these to the last is about three quarters of one. They are
@@ -25,6 +25,12 @@ const DEAF_AFTER_RENEWALS: u8 = 7;
 pub struct Fences {
     /// When this coordinator's own census last showed an outage, or it had just started or woken and could not know.
     outage_seen_at: Time,
+    /// The workers that this coordinator itself lost in an outage. It speaks for a switch that has restarted since.
+    missing: Missing,
+    /// Those of them that some switch has awaited too. Without that, the fault may have been this coordinator's own.
+    awaited_by_switches: BTreeSet<Owner>,
+    /// Each switch's latest incarnation, and when this coordinator first knew of it.
+    switch_lives: BTreeMap<SwitchId, (Incarnation, Time)>,
     /// When a new process last asked for each worker's place. One at another address cannot join until the old one is fenced.
     applicants: BTreeMap<WorkerId, Time>,
 }
@@ -76,9 +82,22 @@ impl FailureDetector {
             has_slots: cluster.holdings.contains_key(&worker),
             is_silent: self.contact_of(worker).is_none_or(|it| now - it.leased_at >= silence),
         };
-        if self.stalled_for >= silence || Census::new(cluster.table.workers().map(sighting)).shows_outage() {
-            self.fences.outage_seen_at = now;
+        let workers = Vec::from_iter(cluster.table.workers().map(sighting));
+        let Fences { missing, awaited_by_switches, switch_lives, outage_seen_at, .. } = &mut self.fences;
+        missing.review(now, &workers, &cluster.timing());
+        if self.stalled_for >= silence || missing.is_outage() {
+            *outage_seen_at = now;
         }
+        for (&node, report) in self.contacts.iter().filter(|(_, it)| now - it.heard_at < silence) {
+            if let NodeId::Switch(id) = node {
+                awaited_by_switches.extend(report.awaited.iter().map(|&(worker, _)| worker));
+                let life = report.life.max(report.incarnation);
+                if switch_lives.get(&id).is_none_or(|&(known, _)| known != life) {
+                    switch_lives.insert(id, (life, now));
+                }
+            }
+        }
+        awaited_by_switches.retain(|&worker| missing.awaits(now, worker).is_some());
         self.fences.applicants.retain(|_, &mut asked_at| now - asked_at < silence);
     }
 
@@ -150,7 +169,8 @@ impl FailureDetector {
     /// None if the worker was lost alone or with a few others, or if enough switches have stopped waiting for it.
     fn awaited_for(&self, now: Time, worker: Owner, cluster: &ClusterState) -> Option<Duration> {
         // If this coordinator has heard most instances all along, then the outage was only the switches' own.
-        if self.contact_of(worker)?.leased_at > self.fences.outage_seen_at {
+        let leased_at = self.contact_of(worker)?.leased_at;
+        if leased_at > self.fences.outage_seen_at {
             return None;
         }
         let timing = cluster.timing();
@@ -162,9 +182,15 @@ impl FailureDetector {
                 .then_some((id, report))
         });
         let (mut given_up, mut longest) = (BTreeSet::new(), Duration::ZERO);
+        let own_wait = self.fences.missing.awaits(now, worker);
+        let own_wait = own_wait.filter(|_| self.fences.awaited_by_switches.contains(&worker));
         for (id, report) in reports {
-            match report.awaited.iter().find(|(awaited, _)| *awaited == worker) {
-                Some(&(_, left)) => longest = longest.max(left),
+            let its_wait = report.awaited.iter().find(|(awaited, _)| *awaited == worker).map(|it| it.1);
+            // A switch that has started since the worker fell silent did not see how the outage began.
+            let has_restarted =
+                self.fences.switch_lives.get(&id).is_some_and(|&(_, since)| since > leased_at);
+            match its_wait.or(own_wait.filter(|_| has_restarted)) {
+                Some(left) => longest = longest.max(left),
                 None if report.heard_at >= complete_at => _ = given_up.insert(id),
                 None => {}
             }
@@ -185,7 +211,10 @@ impl FailureDetector {
             }
             // Whatever brought this one into reach may have brought the other too, above all if they share a host.
             let settles_in = if is_sibling { timing.lease } else { timing.silence() };
-            now - contact.in_reach_since >= settles_in && (serves || !cluster.leaving.contains(&other))
+            let is_renewed = contact.has_lease || !self.misses_renewals(now, other, &timing);
+            is_renewed
+                && now - contact.in_reach_since >= settles_in
+                && (serves || !cluster.leaving.contains(&other))
         };
         // Until the witnesses have stored a fence it brings no successor nearer, and only keeps the worker from a lease.
         (!self.doubts_witnesses() || self.witnesses_answer)
