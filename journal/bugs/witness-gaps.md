@@ -1,11 +1,11 @@
 +++
 status = "open"
-severity = "medium"
+severity = "low"
 breaks = ["B4", "D102"]
 harm = "wrong answer"
-summary = "If the log and most switches are restored from snapshots during a partition, a slot can have two owners."
+summary = "If the log and most switches are restored from snapshots during a partition, a fenced instance can serve again."
 when = "The log and most witnesses are put back to before a failover, and the coordinators then hear the fenced instance and none that knows of its fence."
-effect = "The fenced instance serves its old slots again, perhaps beside their new owners."
+effect = "The fenced instance serves its old slots again. It does so beside their new owners if those still hold leases, or if a switch that was added since stays with it while all the others go over to them."
 remedy = "Empty a switch's state directory when you restore its host."
 +++
 
@@ -23,14 +23,29 @@ unless it has since used as many epochs. It does nothing about the leader's own 
 
 A witness that has just started could withhold its position until it has heard the workers. That was not built. It would not help while the partition hides the successor from the switches too.
 
-## What it would cost to mend the rest
-In the test, A is the fenced worker and B its successor. The log and the switches are put back while B is cut off. The leader revives A. The switches are then put back once more, and come up on B's side of a partition.
+## Fix
+Call the fenced worker A, and its successor B. With no leader, B's lease comes back only by the votes of all its voters, so no switch is then left to A. Two rules use that:
 
-- A, the log and the coordinators see just what they would if there had been no failover, the hosts had only restarted, and B had died. There A must get its lease back, and must keep it when the switches that it knows fall silent.
-- B and the switches see just what they would if the switches had been put back once, and the coordinators had stayed down. There B must get its lease back, or no traffic passes without a leader.
+- A leader renews no lease while neither it nor that worker hears any switch, and too few witnesses answer to vouch for the log. No packet can reach the worker then. It renews again as soon as one switch is heard.
+- A recovering switch that learns of an owner's fence from a worker's table revives no lease in its first 5 s. By then such a leader has stopped, and its last renewal has run out.
 
-No disk and no running node on either side holds anything that the other run lacks. So either both serve here, or one of them stays idle in a run in which it is the only owner.
-An independent reading found that this makes it no limit, since one owner ranks above traffic without a leader. The argument also does not cover a successor that hears the switches all along, and not the coordinators. There the switches join the old log before they hear it, so the fenced worker serves, though alone.
+## Cost
+If all the switches are down for over 4 s, the leases lapse, and traffic resumes one renewal later than it did. Switches that have missed a failover, and start with no leader, revive leases after 5 s and not 1.1 s.
+
+## What is left
+**That A serves again, alone, cannot be prevented.** Take a second run with no failover: the log's hosts and the switches lose power just after the copies would have been taken, B dies, and they start again.
+A, the log, the coordinators and the switches have the same disks and receive the same messages in both runs. In the second, A holds the only copy of its flows, and nobody else has ever served them.
+So a rule that keeps A idle in the first run also keeps the tier down after a power cut, until an operator vouches for the disks.
+
+**Two owners at once are still possible,** and that is a bug:
+
+- A switch joins the old log, and stays with its leader while all the others go over to B. The marked race shows this.
+- By reading, the log and the witnesses are put back and led within the 2 s that B's last lease lasts.
+- By reading, the rules above rely on A's report that it hears no switch, which the leader must get along with its requests.
+
+The first would end if the leader needed half of the witnesses for every renewal. Then the death of most switches would stop the traffic of the rest.
 
 ## Tests
-- Expected to fail: `nor_if_its_leader_goes_on_hearing_only_the_fenced_worker` in `crates/sim/tests/races/old_copies.rs`
+- `nor_if_its_leader_goes_on_hearing_only_the_fenced_worker` in `crates/sim/tests/races/old_copies.rs`
+- `a_lease_that_ended_for_want_of_any_switch_is_back_with_the_first` in `crates/sim/tests/races/old_copies.rs`
+- Expected to fail: `nor_if_a_new_switch_stays_with_that_leader` in `crates/sim/tests/races/old_copies.rs`

@@ -172,6 +172,13 @@ impl Switch {
         if table.identity != own.identity || table.version <= own.version {
             return;
         }
+        // The last process may have followed a log that was put back, whose leader renews a worker that this table has
+        // fenced. That leader stops within a lease and a quarter of losing every switch, and a renewal lasts for a lease.
+        if own.slots.iter().any(|it| table.has_fenced(it.owner)) {
+            let started_at = self.life.as_ref().map(|life| life.applied_at).or(self.lifeless_since);
+            self.catch_up.rivals_until =
+                started_at.unwrap_or(now) + with_drift(table.config.timing.lease * 9 / 4);
+        }
         self.catch_up.ask_now();
         if let Some(recovery) = self.recovery.take() {
             self.recovery = recovery.with_table(self.id, self.membership.applicant(), table);
@@ -181,7 +188,8 @@ impl Switch {
         if let Some(life) = &mut self.life {
             let fenced = life.links.iter().filter(|it| it.has_asked && table.has_fenced(it.owner));
             let lease_ends = fenced.map(|link| link.renewed_at + with_drift(life.timing.lease));
-            life.renewals.revives_from = lease_ends.fold(life.renewals.revives_from, Time::max);
+            life.renewals.revives_from =
+                lease_ends.fold(life.renewals.revives_from, Time::max).max(self.catch_up.rivals_until);
         }
         match self.membership.handle_table(now, table) {
             Heard::Changed(changed) => self.follow(now, &changed),
@@ -238,8 +246,8 @@ impl Switch {
                 self.life.insert(Life::new(self.id, incarnation, lifeless_since, now, &self.membership));
             (life.is_current, life.may_renew) = (is_current, true);
             // By then a worker that the file lacks has missed an answer of the last process, and has asked again.
-            life.renewals.revives_from =
-                lifeless_since + life.timing.lease_round() * 2 + life.timing.report() / 2;
+            let all_heard_by = lifeless_since + life.timing.lease_round() * 2 + life.timing.report() / 2;
+            life.renewals.revives_from = all_heard_by.max(self.catch_up.rivals_until);
             self.follow(now, &Changed::everything(self.membership.table()));
         }
     }

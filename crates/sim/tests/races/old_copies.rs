@@ -40,9 +40,9 @@ fn owners(script: &mut Script, span: Duration) -> Vec<Vec<Site>> {
 }
 
 /// The log is put back too, and is led while only A is heard.
-fn owners_after_a_rewound_log_was_led(meanwhile: fn(&mut Script)) -> Vec<Vec<Site>> {
-    let mut script = idle_tier();
-    let disks = script.world.copy_the_disks();
+fn owners_after_a_rewound_log_was_led(meanwhile: impl FnOnce(&mut Script)) -> Vec<Vec<Site>> {
+    let mut script = Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
+    let disks = script.wait(s(1)).world.copy_the_disks();
     let copies = failed_over_since_the_copies(&mut script);
     script.now(&[B, C], cut(&[SWITCHES, COORDINATORS].concat()), s(9));
     put_back(script.now(&COORDINATORS, Harm::Crash, s(4)), copies);
@@ -130,17 +130,45 @@ fn a_rewound_log_that_is_led_before_the_successor_is_heard_gives_no_second_owner
     assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
 }
 
-/// The rewound log's leader renews A, while the switches, which it no longer reaches, catch up with B.
+/// The rewound log's leader revives A. The first three switches are then put back again, come up after this long where it
+/// cannot reach them, and catch up with B.
+fn owners_after_the_switches_change_sides(after: Duration, one_more_joins: bool) -> Vec<Vec<Site>> {
+    owners_after_a_rewound_log_was_led(|script| {
+        let copies = copy_all(script);
+        script.now(&[B, C], cut(&[&COORDINATORS[..], &[switch(3)]].concat()), FOR_GOOD).run_on(ms(5800));
+        assert_eq!(script.servers(0), [A]);
+        if one_more_joins {
+            script.world.add_switch(SwitchId(3));
+        }
+        script.run_on(s(4) - after);
+        script.now(&SWITCHES, cut(&[&COORDINATORS[..], &[A]].concat()), FOR_GOOD);
+        (0..).zip(copies).for_each(|(id, files)| _ = script.restart_with(id, files, after));
+    })
+}
+
+#[test]
+fn nor_if_its_leader_goes_on_hearing_only_the_fenced_worker() {
+    for after in [4000, 2000, 900].map(ms) {
+        assert_eq!(owners_after_the_switches_change_sides(after, false), [[A], [B]], "two owners");
+    }
+}
+
 // Known issue: journal/bugs/witness-gaps.md
 #[test]
 #[should_panic(expected = "two owners")]
-fn nor_if_its_leader_goes_on_hearing_only_the_fenced_worker() {
-    let owners = owners_after_a_rewound_log_was_led(|script| {
-        let copies = copy_all(script);
-        script.now(&[B, C], cut(&COORDINATORS), FOR_GOOD).run_on(ms(5800));
-        put_back(script.now(&SWITCHES, cut(&[&COORDINATORS[..], &[A]].concat()), FOR_GOOD), copies);
-    });
+fn nor_if_a_new_switch_stays_with_that_leader() {
+    let owners = owners_after_the_switches_change_sides(s(2), true);
     assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
+}
+
+/// One switch of three is too few to vouch for the log.
+#[test]
+fn a_lease_that_ended_for_want_of_any_switch_is_back_with_the_first() {
+    for harm in [Harm::Freeze, Harm::Crash] {
+        let mut script = idle_tier();
+        script.now(&SWITCHES[1..], Harm::Crash, FOR_GOOD).now(&SWITCHES[..1], harm, s(10)).wait(s(12));
+        assert!(passes_through(&mut script, 0, 0));
+    }
 }
 
 /// The checker accounts for each packet.

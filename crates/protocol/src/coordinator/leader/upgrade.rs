@@ -36,5 +36,15 @@ pub fn finalize(context: &LeaderContext, format: u8) -> Result<Vec<Record>, Stri
     let mut upgrade = progress(context);
     upgrade.nodes.push(NodeFormats { node: "the leader".into(), formats: Some(ferry_wire::FORMATS) });
     upgrade.check(format)?;
+    // It may have been rolled back, and have recovered from its disk where only the workers hear it.
+    let timing = context.cluster.timing();
+    if let Some((id, _)) =
+        table.switches().find(|&(id, _)| context.detector.may_have_restarted(context.now, id, &timing))
+    {
+        return Err(format!(
+            "the leader does not hear switch {id}, so it cannot tell which build that runs; try again once it is back, \
+             or `ferry forget {id}` if it has surely stopped"
+        ));
+    }
     Ok(vec![Record::Finalized { format }])
 }

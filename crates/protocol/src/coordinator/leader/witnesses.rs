@@ -95,6 +95,10 @@ impl Witnesses {
         self.confirmed_at >= Some(since)
     }
 
+    pub fn has_confirmed_within(&self, now: Time, span: Duration) -> bool {
+        self.confirmed_at.is_some_and(|at| now - at < span)
+    }
+
     /// Takes note of a switch that asks to join. It needs a position first.
     pub fn note_applicant(&mut self, now: Time, id: SwitchId, process: u32) {
         self.switches.entry(id).and_modify(|contact| contact.applied_at = Some(now));
@@ -111,9 +115,10 @@ impl Witnesses {
     }
 
     /// Tells the detector whether a fence could be stored. If too few witnesses report while one may be due, it asks them.
+    /// So it does while no switch reports, since leases then depend on their answers.
     pub fn vouch_for_fences(&mut self, context: &mut LeaderContext) {
         let is_in_doubt = context.detector.has_suspects() && context.detector.doubts_witnesses();
-        if is_in_doubt
+        if (is_in_doubt || context.detector.misses_every_switch(context.now, context.cluster))
             && self.wanted_at.is_none_or(|at| context.now - at >= context.cluster.timing().report())
         {
             self.confirm(context.now);
