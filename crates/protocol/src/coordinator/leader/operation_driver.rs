@@ -20,6 +20,7 @@ use crate::coordinator::plan::eligibility::Objection;
 use crate::coordinator::plan::fleet::{Fleet, Transfers};
 use crate::coordinator::plan::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
 use crate::coordinator::state::{CANCELLED, ClusterState};
+use crate::link::sender::before;
 
 /// The share of a worker that one move may take. A flip hands the destination that share of the source's queue at
 /// once, and until the switches have the flip they cannot shed for the destination.
@@ -48,6 +49,8 @@ pub struct OperationDriver {
 
 struct Plan {
     workers: Vec<Owner>,
+    /// See [`Proposal::untouched`].
+    untouched: Vec<Owner>,
     legs: Vec<Leg>,
     made_at: Time,
     /// The objections that it takes no notice of, because it is forced.
@@ -145,6 +148,14 @@ impl OperationDriver {
                 let fleet = cluster.leaving.is_empty().then(|| Fleet::new(now, cluster, detector));
                 shortage = fleet.map(|fleet| fleet.shortage(operation.instances, cluster.serving()));
             }
+            // One that has just fallen silent is either heard again, and gets its share, or is fenced and replaced.
+            Some(plan)
+                if at_rest
+                    && now - self.progress_at < WAIT_FOR_PROGRESS / 2
+                    && plan.counts_on_the_newly_silent(now, cluster, detector) =>
+            {
+                (plan.stale, self.plan_at) = (true, now + PLAN_RETRY)
+            }
             Some(_) if at_rest && detector.is_settled(now, cluster) => {
                 end = Some(ended(Outcome::Complete, None))
             }
@@ -207,7 +218,7 @@ impl OperationDriver {
         if let Some(obstacle) = detector.obstacle(now, cluster).filter(|_| !cluster.is_dealt_out()) {
             return Err(obstacle.to_string());
         }
-        let Proposal { instances, workers, transfers, leeway } =
+        let Proposal { instances, workers, untouched, transfers, leeway } =
             fleet.propose(&operation.goal, operation.instances, cluster.forced == operation.id)?;
         self.short_since.take_if(|_| instances == operation.instances);
         if !cluster.is_dealt_out() {
@@ -223,8 +234,16 @@ impl OperationDriver {
         } else {
             let waived = Leeway { ignored: leeway.ignored, ..Leeway::default() };
             let (legs, objections) = (legs(transfers, detector), fleet.objections(waived));
-            self.plan =
-                Some(Plan { workers, legs, made_at: now, waived, objections, review_at: now, stale: false });
+            self.plan = Some(Plan {
+                workers,
+                untouched,
+                legs,
+                made_at: now,
+                waived,
+                objections,
+                review_at: now,
+                stale: false,
+            });
         }
         Ok(())
     }
@@ -320,6 +339,20 @@ impl Plan {
                 epoch.0 += 1;
             }
         }
+    }
+
+    /// Whether a worker is denied its share because it is not heard, and may be dead. A dead one is fenced well within two leases.
+    fn counts_on_the_newly_silent(
+        &self,
+        now: Time,
+        cluster: &ClusterState,
+        detector: &FailureDetector,
+    ) -> bool {
+        let timing = cluster.timing();
+        self.untouched.iter().any(|it| {
+            let is_reachable_at = |at| detector.is_reachable(at, NodeId::Worker(it.worker), &timing);
+            !is_reachable_at(now) && is_reachable_at(before(now, timing.lease * 2))
+        })
     }
 
     /// Flows that would die with their instance wait only so long for a destination's report.

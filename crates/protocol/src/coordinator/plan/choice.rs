@@ -28,6 +28,8 @@ pub struct Proposal {
     /// How many instances. It is fewer than were asked for if no more can serve.
     pub instances: u16,
     pub workers: Vec<Owner>,
+    /// Those of them that are denied their share, since they may take no slots.
+    pub untouched: Vec<Owner>,
     pub transfers: Transfers,
     pub leeway: Leeway,
 }
@@ -155,7 +157,15 @@ impl Fleet<'_> {
                 transfers.keys().map(|(_, destination)| &self.instances[&destination.worker.instance()]);
             match takers.find(|instance| !instance.may_take_slots(leeway)) {
                 Some(instance) => untouched.extend(&instance.workers),
-                None => return Ok(Proposal { instances: chosen.len() as u16, workers, transfers, leeway }),
+                None => {
+                    return Ok(Proposal {
+                        instances: chosen.len() as u16,
+                        workers,
+                        untouched,
+                        transfers,
+                        leeway,
+                    });
+                }
             }
         }
     }

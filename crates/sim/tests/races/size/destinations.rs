@@ -46,6 +46,17 @@ fn a_drain_gives_no_slots_to_an_instance_that_is_not_heard() {
 }
 
 #[test]
+fn a_shrink_is_not_complete_while_it_counts_an_instance_that_has_just_died() {
+    let mut script = tier(4, 4);
+    script.now(&[A], Harm::Crash, FOR_GOOD).begin(Goal::Scale(2));
+    for runs in [true, false] {
+        assert!((0..10_000).any(|_| script.wait(ms(1)).world.cluster().running().is_some() == runs));
+    }
+    assert_eq!((script.outcome(), shares(&script)), (Some(Outcome::Complete), vec![6, 6]));
+    assert!(!script.serving().contains(&0));
+}
+
+#[test]
 fn nor_does_a_sigterm_give_it_any() {
     let mut script = tier(3, 3);
     script.now(&[B], cut(&COORDINATORS), s(10)).wait(s(2));
