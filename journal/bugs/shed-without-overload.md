@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D39"]
-harm = "lost packets"
-summary = "A switch can shed a packet though its worker is not overloaded."
-when = "It is not known. One seed of overload showed it, on both transports, in 4,457 fresh runs."
-effect = "A packet is shed after about 70 ms."
-remedy = "None is known."
+status = "mended"
 +++
 
 # shed-without-overload: a packet was shed for a worker that was not overloaded
@@ -15,10 +8,14 @@ remedy = "None is known."
 In seed 1944001727 of the simulator, during [a run of fresh seeds](../decisions/redrawn-seeds.md). It has not been tried on real processes.
 
 ## Cause
-It has not been traced. `simulate replay 1944001727` prints the run.
+An overloaded source was frozen for 90 ms just after a hold. A hold prolongs an overload, and the worker put the whole freeze down to the hold. So 14 ms after it woke, it said again that it was overloaded, and a packet that had come during the freeze was shed.
 
 ## Fix
-None has been tried. A change that redraws the seed can make its test pass without mending the bug.
+A hold explains less than 50 ms of idleness. After a longer one, the worker must be busy for 55 ms again before it is overloaded.
+
+## Cost
+None beyond what any other stall costs.
 
 ## Tests
-- Expected to fail: `nothing_is_shed_for_a_worker_that_is_not_overloaded` in `crates/sim/tests/open_seeds.rs`
+- `a_hold_prolongs_no_overload_across_a_stall` in `crates/protocol/src/overload/meter.rs`
+- `nothing_is_shed_for_a_worker_that_is_not_overloaded` in `crates/sim/tests/open_seeds.rs`

@@ -15,9 +15,7 @@ fn a_worker_keeps_its_flows_while_no_other_is_in_reach() {
     assert_passes(1944001322);
 }
 
-// Known issue: journal/bugs/shed-without-overload.md
 #[test]
-#[should_panic(expected = "its worker was never overloaded meanwhile")]
 fn nothing_is_shed_for_a_worker_that_is_not_overloaded() {
     assert_passes(1944001727);
 }

@@ -99,12 +99,26 @@ pub struct Backlog {
     shed_per_s: u32,
 }
 
-/// What the deadlines of waiting packets go by, besides their age. It moves with them to another link.
+/// What the deadlines of waiting packets go by, besides their age. A link that takes some of them over is shown it.
 #[derive(Clone, Copy, Default)]
 pub struct Credit {
     grace: Duration,
     /// When their worker last said that it was overloaded.
     overloaded_at: Time,
+    /// The same for the workers that slots have come from. It counts only for the packets that waited for those.
+    source_overloaded_at: Time,
+}
+
+impl Credit {
+    /// Whether a worker has said that it was overloaded while this packet waited for it.
+    fn has_met_overload(&self, it: &Waiting) -> bool {
+        let read_at = it.arrived_at + it.unread_for;
+        self.overloaded_at > read_at || it.has_left_overload && self.source_overloaded_at > read_at
+    }
+
+    fn forget_overloads(&mut self) {
+        (self.overloaded_at, self.source_overloaded_at) = (Time::ZERO, Time::ZERO);
+    }
 }
 
 /// What a link knows of its packets, numbered or not.
@@ -275,7 +289,7 @@ impl Admission {
         while let Some(it) = backlog.queue.front()
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
-            && self.credit.overloaded_at > it.arrived_at + it.unread_for
+            && self.credit.has_met_overload(&it)
             && age >= self.credit.grace + least
             && let Some(rank) = backlog.queue.rank_of_front()
             && let Some(it) = backlog.queue.front()
@@ -365,7 +379,7 @@ impl Admission {
         // Packets have waited this long for a worker with time to spare, so an earlier overload is no reason to shed them.
         let has_rested = now - self.busy_at > RESTED_AFTER;
         if has_rested || is_starved && was_starved && self.round_trip_s > BUDGET.as_secs_f32() {
-            self.credit.overloaded_at = Time::ZERO;
+            self.credit.forget_overloads();
         }
         let has_shed = self.backlog.as_ref().and_then(|it| it.shed_at).is_some_and(|at| last - at < STALL);
         let pace = if has_shed { GRACE_RUNS_OUT_IN_OVERLOAD } else { GRACE_RUNS_OUT };
@@ -397,7 +411,7 @@ impl Admission {
             self.credit.grace = self.credit.grace.max(grace_for(lost.min(now - oldest)));
             // An overload before the stall is no reason to shed, here or on a link that the packets move to.
             if self.credit.overloaded_at < now {
-                self.credit.overloaded_at = Time::ZERO;
+                self.credit.forget_overloads();
             }
         }
     }
@@ -408,13 +422,23 @@ impl Admission {
 
     /// Offers each waiting packet to `take`, oldest first, and forgets those that it takes. The `oldest` packet of the link,
     /// numbered or not, arrived then.
-    pub fn give_up(&mut self, now: Time, oldest: Time, take: impl FnMut(Waiting) -> bool) -> Credit {
+    pub fn give_up(&mut self, now: Time, oldest: Time, mut take: impl FnMut(Waiting) -> bool) -> Credit {
         self.note_silence(now, self.heard_at, oldest, false);
+        let mut credit = self.credit;
         if let Some(backlog) = self.backlog.as_mut().filter(|_| self.waiting_bytes > 0) {
-            backlog.queue.give_up(take);
+            // So long a wait with no overload is due to short stalls, which the next worker knows nothing of.
+            if let Some(it) = backlog.queue.front()
+                && now - it.arrived_at > LONGEST_DEADLINE
+                && !credit.has_met_overload(&it)
+            {
+                credit.grace = credit.grace.max(grace_for(now - it.arrived_at));
+            }
+            backlog
+                .queue
+                .give_up(|it| take(Waiting { has_left_overload: self.credit.has_met_overload(&it), ..it }));
             self.waiting_bytes = backlog.queue.bytes();
         }
-        self.credit
+        credit
     }
 
     /// Adds the packets that another link has given up.
@@ -422,13 +446,14 @@ impl Admission {
         let backlog = self.backlog.get_or_insert_default();
         if self.waiting_bytes == 0 {
             // Nothing was waiting for this worker, so it has not been silent. What it last said may be of any age.
-            (self.credit.overloaded_at, self.heard_at, self.load) = (credit.overloaded_at, now, Load::Light);
+            (self.credit.overloaded_at, self.heard_at, self.load) = (Time::ZERO, now, Load::Light);
         }
-        if now < credit.overloaded_at + STALL {
+        let overloaded_at = credit.overloaded_at.max(credit.source_overloaded_at);
+        if now < overloaded_at + STALL {
             (self.burst, self.no_burst_until) = (0, now + NO_BURST_FOR);
         }
         self.credit.grace = self.credit.grace.max(credit.grace);
-        self.credit.overloaded_at = self.credit.overloaded_at.max(credit.overloaded_at);
+        self.credit.source_overloaded_at = self.credit.source_overloaded_at.max(overloaded_at);
         backlog.queue.merge(packets);
         (self.waiting_bytes, self.busy_at) = (backlog.queue.bytes(), now);
     }
@@ -507,6 +532,7 @@ mod tests {
             admission.push(Waiting {
                 arrived_at: Time::ZERO,
                 unread_for: Duration::ZERO,
+                has_left_overload: false,
                 slot: SlotId(0),
                 sender: Sender { source: if is_light { 0 } else { n }, target: is_light.into() },
                 side: Side::Outside.into(),
@@ -552,6 +578,7 @@ mod tests {
             admission.push(Waiting {
                 arrived_at: Time::ZERO,
                 unread_for: Duration::ZERO,
+                has_left_overload: false,
                 slot: SlotId(0),
                 sender: Sender { source: 0, target: 0 },
                 side: Side::Outside.into(),
@@ -580,6 +607,42 @@ mod tests {
         admission.handle_admit(heard_at, Some(Admit { window: 60, load: Load::Overloaded }), 500, Some(lag));
         let after = |silence| admission.give_up(heard_at + silence, Time::ZERO, |_| true).overloaded_at;
         assert_eq!([BUDGET, STALL * 5].map(after), [heard_at, Time::ZERO]);
+    }
+
+    /// Each of two links has one packet waiting. The destination is busy, and never overloaded.
+    #[test]
+    fn a_sources_overload_sheds_none_of_the_destinations_own_packets() {
+        let hear = |admission: &mut Admission, now, load| {
+            let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
+            admission.handle_admit(now, Some(Admit { window: 60, load }), 500, Some(lag));
+        };
+        let at = |ms| Time::ZERO + Duration::from_millis(ms);
+        let [mut source, mut destination] = [(0, Load::Overloaded), (1, Load::Behind)].map(|(slot, load)| {
+            let mut admission = Admission::new(Time::ZERO, 3);
+            admission.push(Waiting {
+                arrived_at: Time::ZERO,
+                unread_for: Duration::ZERO,
+                has_left_overload: false,
+                slot: SlotId(slot),
+                sender: Sender { source: 0, target: 0 },
+                side: Side::Outside.into(),
+                packet: &[slot as u8],
+            });
+            hear(&mut admission, at(10), load);
+            admission
+        });
+        let mut moving = Queue::default();
+        let credit = source.give_up(at(10), Time::ZERO, |it| {
+            moving.push(it);
+            true
+        });
+        destination.take_over(at(10), moving, credit);
+        let mut shed_slots = Vec::new();
+        for now in (20..200).step_by(10).map(at) {
+            hear(&mut destination, now, Load::Behind);
+            destination.shed(now, false, |packet, _| shed_slots.push(packet[0]));
+        }
+        assert_eq!(shed_slots, [0]);
     }
 
     #[test]

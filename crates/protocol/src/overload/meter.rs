@@ -10,6 +10,7 @@ use ferry_wire::Time;
 use ferry_wire::datagram::Load;
 
 use crate::Work;
+use crate::timing::STALL;
 
 /// Its speed is an average over about this much work.
 const MEMORY: Duration = Duration::from_millis(20);
@@ -45,6 +46,7 @@ pub struct Meter {
     /// The worker's count of packets after the last turn, and at the last [`Self::take_packets`].
     processed: u64,
     taken: u64,
+    turn_ended_at: Time,
     interval: Interval,
 }
 
@@ -74,6 +76,7 @@ impl Default for Meter {
             on_core_s: 1e-4,
             processed: 0,
             taken: 0,
+            turn_ended_at: Time::ZERO,
             interval: Interval::default(),
         }
     }
@@ -117,9 +120,24 @@ impl Meter {
         processed - self.processed
     }
 
+    /// For how much of the turn that is ending the worker stood still. Waits that are shorter than an interval, as between
+    /// threads that share a core, only make it slower.
+    pub fn stalled_in(&self, work: Work, processed: u64, was_congested: bool) -> Duration {
+        // A worker for which packets were waiting has not slept since its last turn, unless it held their slots.
+        let since = if was_congested && !self.interval.has_held { self.turn_ended_at } else { work.began };
+        let took = (work.ended - since).saturating_sub(work.on_moves);
+        if took < INTERVAL {
+            return Duration::ZERO;
+        }
+        let explained =
+            Duration::from_secs_f32(self.packets_of_turn(processed) as f32 / self.packets_per_s());
+        Some(took.saturating_sub(explained)).filter(|&it| it >= INTERVAL).unwrap_or_default()
+    }
+
     /// A turn is over. `processed` counts all the packets that the worker has ever processed.
     pub fn handle_work(&mut self, work: Work, processed: u64) {
         let took = work.ended - work.began;
+        self.turn_ended_at = work.ended;
         let packets = (processed - std::mem::replace(&mut self.processed, processed)) as f32;
         if packets > 0.0 {
             let longest_s = MEMORY.as_secs_f32().max(STALLED_FROM * packets / self.packets_per_s());
@@ -143,6 +161,8 @@ impl Meter {
         let Interval { began, packets, occupied, on_moves, has_held, has_run_out, was_starved } =
             std::mem::replace(&mut self.interval, Interval { began: now, ..Interval::default() });
         let length = now - began;
+        // A hold explains only a short idleness. A long one is a stall, which ends an overload.
+        let has_held = has_held && length < occupied + STALL;
         if was_starved {
             // Its waits for a core have made its windows too small.
             self.wall_s = self.core_s.max(self.packets / self.packets_per_s() / 2.0);
@@ -213,6 +233,18 @@ mod tests {
         bench.run(200, 9, 1);
         assert_eq!(bench.run(1, 0, 300).level, Load::Behind);
         assert_eq!(bench.run(20, 0, 1).level, Load::Overloaded);
+    }
+
+    #[test]
+    fn a_hold_prolongs_no_overload_across_a_stall() {
+        let levels = [30, 90].map(|idle_ms| {
+            let mut bench = Bench::default();
+            bench.run(200, 0, 1);
+            bench.0.note_hold();
+            bench.run(1, idle_ms, 1);
+            bench.run(20, 0, 1).level
+        });
+        assert_eq!(levels, [Load::Overloaded, Load::Behind]);
     }
 
     #[test]

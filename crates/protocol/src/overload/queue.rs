@@ -13,8 +13,9 @@ use super::senders::{Rank, Senders};
 use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
-/// When it arrived, how many milliseconds later it was read, its slot, its sender, its side and its length.
-const HEADER_BYTES: usize = 8 + 2 + 4 + 8 + 4 + 2;
+/// When it arrived, how many milliseconds later it was read, its slot, its sender, its side, its length,
+/// and whether it has left an overload.
+const HEADER_BYTES: usize = 8 + 2 + 4 + 8 + 4 + 2 + 1;
 
 /// A packet that has no number yet.
 #[derive(Clone, Copy)]
@@ -22,6 +23,8 @@ pub struct Waiting<'a> {
     /// When it reached the host, and for how long it then lay in the socket.
     pub arrived_at: Time,
     pub unread_for: Duration,
+    /// Whether it waited for an overloaded worker before its slot moved.
+    pub has_left_overload: bool,
     pub slot: SlotId,
     pub sender: Sender,
     pub side: Network,
@@ -82,7 +85,8 @@ impl Queue {
         header[14..18].copy_from_slice(&it.sender.source.to_le_bytes());
         header[18..22].copy_from_slice(&it.sender.target.to_le_bytes());
         header[22..26].copy_from_slice(&it.side.0.to_le_bytes());
-        header[26..].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
+        header[26..28].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
+        header[28] = it.has_left_overload.into();
         block.extend_from_slice(&header);
         block.extend_from_slice(it.packet);
         (self.packets, self.changes_left) = (self.packets + 1, self.changes_left.saturating_sub(1));
@@ -147,6 +151,7 @@ fn read(block: &[u8]) -> Option<(Waiting<'_>, &[u8])> {
     let it = Waiting {
         arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
         unread_for: Duration::from_millis(short(8).into()),
+        has_left_overload: header[28] != 0,
         slot: SlotId(long(10)?),
         sender: Sender { source: long(14)?, target: long(18)? },
         side: Network(long(22)?),
@@ -166,6 +171,7 @@ mod tests {
             queue.push(Waiting {
                 arrived_at: Time::from_nanos(n.into()),
                 unread_for: Duration::ZERO,
+                has_left_overload: false,
                 slot: SlotId(n.into()),
                 sender: Sender { source: n.into(), target: !u32::from(n) },
                 side: Network::BACKENDS,

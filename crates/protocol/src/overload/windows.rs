@@ -27,8 +27,8 @@ const PRECISION_MS: f32 = 0.25;
 pub struct Windows {
     /// Whether packets wait in some switch for its window.
     pub is_any_full: bool,
-    /// Whether some of those have waited for [`OVERDUE_MS`], beyond what a stall explains.
-    pub is_any_overdue: bool,
+    /// How late the latest of those is, with the time in the windows, and beyond what its switch has given grace for.
+    late_ms: i16,
     /// What all switches together have for this worker, and how many they shed.
     pub packets: f32,
     pub shed_per_s: u32,
@@ -73,6 +73,16 @@ impl Windows {
     #[inline]
     pub fn are_shared_out(&self) -> bool {
         self.even_share > 0
+    }
+
+    /// Whether some packets have waited for [`OVERDUE_MS`].
+    pub fn is_any_overdue(&self) -> bool {
+        self.late_ms >= OVERDUE_MS
+    }
+
+    /// The longest that a packet has waited in a switch, beyond its grace.
+    pub fn longest_wait(&self) -> Duration {
+        Duration::from_millis(self.late_ms.unsigned_abs().into()).saturating_sub(BUDGET)
     }
 
     /// The window of one switch. None until the first sharing.
@@ -144,14 +154,14 @@ impl Windows {
     /// A worker with time to spare gathers its acks, so what a switch has outstanding is no claim unless packets wait there.
     fn gather_claims(&mut self, now: Time, is_behind: bool) {
         self.claims.clear();
-        (self.is_any_full, self.is_any_overdue, self.shed_per_s, self.packets) = (false, false, 0, 0.0);
+        (self.is_any_full, self.late_ms, self.shed_per_s, self.packets) = (false, 0, 0, 0.0);
         for (link, Link { demand, said_at, traffic, .. }) in self.links.iter_mut().enumerate() {
             if now >= *said_at + DEMAND_LASTS {
                 *traffic = 0.0;
                 continue;
             }
             self.is_any_full |= demand.is_waiting;
-            self.is_any_overdue |= demand.is_waiting && demand.late_ms >= OVERDUE_MS;
+            self.late_ms = self.late_ms.max(if demand.is_waiting { demand.late_ms } else { 0 });
             self.shed_per_s = self.shed_per_s.saturating_add(demand.shed_per_s);
             self.packets += demand.packets as f32;
             if is_behind || demand.is_waiting {

@@ -207,7 +207,15 @@ impl Life {
             link.push(arrived_at, route.next_label(slot, side), packet, &self.timing);
         } else {
             let (sender, unread_for) = (Sender::of(packet, self.hash_key[0]), now - arrived_at);
-            link.admission.push(Waiting { arrived_at, unread_for, slot, sender, side, packet });
+            link.admission.push(Waiting {
+                arrived_at,
+                unread_for,
+                has_left_overload: false,
+                slot,
+                sender,
+                side,
+                packet,
+            });
         }
     }
 }

@@ -169,3 +169,39 @@ fn a_backlog_that_fits_in_the_window_earns_as_much_grace_as_one_that_does_not() 
     });
     assert_eq!(shed, [0; 2]);
 }
+
+impl Script {
+    /// So many times, the host takes the worker's core for 40 ms in the middle of a turn, and leaves it for as long.
+    fn steal_core(&mut self, worker: Site, times: u32) -> &mut Self {
+        self.world.checker.allow_any_delay();
+        for _ in 0..times {
+            self.world.nodes.iter_mut().find(|node| worker == node.id.into()).unwrap().stolen = ms(40);
+            self.wait(ms(80));
+        }
+        self
+    }
+}
+
+#[test]
+fn short_stalls_in_a_row_shed_nothing_for_a_worker_that_can_carry_what_it_is_offered() {
+    let shed = [false, true].map(|has_move| {
+        let mut script = Script::with(setup());
+        script.open_quiet_flows(22_000).offer(0.7, EVEN).wait(s(1));
+        if has_move {
+            script.grow();
+        }
+        let shed = script.steal_core(A, 10).wait(s(3)).shed();
+        script.finish();
+        shed
+    });
+    assert_eq!(shed, [0; 2], "shed for short stalls");
+}
+
+#[test]
+fn short_stalls_that_never_end_leave_a_short_queue() {
+    let mut script = Script::with(setup());
+    let at_first = script.offer(0.8, EVEN).wait(s(1)).steal_core(A, 50).world.checker.longest_delay;
+    script.world.checker.longest_delay = Duration::ZERO;
+    let later = script.steal_core(A, 25).world.checker.longest_delay;
+    assert!(at_first < ms(700) && later < ms(250), "{at_first:?}, and then {later:?}");
+}
