@@ -20,6 +20,8 @@ const COMPARED: usize = 64;
 const NOISE: u32 = 4;
 /// SYNs are a flood from this part of the queue on.
 const SYN_FLOOD_FROM: u32 = 16;
+/// A download has about so many packets for each acknowledgement.
+const REPLIES_PER_PACKET: i32 = 2;
 /// The kind of a packet is its IP protocol, or this reserved number for a TCP SYN.
 const SYN: u8 = 255;
 
@@ -114,6 +116,8 @@ pub struct Senders {
     sample: Vec<(Sender, Network)>,
     sources: HashMap<(Network, u32), u32>,
     sets: HashMap<(Network, Set), u32>,
+    /// For each kind, by how many the packets from outside exceed the replies that those from inside could draw.
+    unasked: HashMap<u8, i32>,
     has_named_tenants: bool,
     /// Whether the queue was too long to count whole.
     is_sampled: bool,
@@ -126,12 +130,14 @@ pub struct Senders {
 impl Senders {
     /// Counts a `queue` of so many `packets`, in place of what it had.
     pub fn count(&mut self, packets: u32, queue: impl Iterator<Item = (Sender, Network)>) {
-        let Self { sample, sources, sets, compared, ranks, draws, .. } = self;
-        _ = (sample.clear(), sources.clear(), sets.clear(), compared.clear(), ranks.clear());
+        let Self { sample, sources, sets, unasked, compared, ranks, draws, .. } = self;
+        _ = (sample.clear(), sources.clear(), sets.clear(), unasked.clear(), compared.clear(), ranks.clear());
         self.is_sampled = packets > COUNTED;
         sample.extend(queue.filter(|_| packets <= COUNTED || draw_below(packets, draws) < COUNTED));
         for &(sender, network) in &*sample {
             *sources.entry((network, sender.source)).or_default() += 1;
+            *unasked.entry(sender.target as u8).or_default() +=
+                if network.side() == Side::Outside { 1 } else { -REPLIES_PER_PACKET };
         }
         self.has_named_tenants = sample.iter().any(|(_, network)| network.named_tenant().is_some());
         for &(sender, network) in &*sample {
@@ -184,7 +190,14 @@ impl Senders {
             // Beside tenants, which count whole, a public address does too.
             let for_target = if self.has_named_tenants { for_target } else { excess(for_target) };
             source = source.max(for_target);
-            for_target + excess(count(Set::RareOfKind(sender.target as u8)))
+            let of_kind = count(Set::RareOfKind(sender.target as u8));
+            // And so does a flood of many addresses, as far as it cannot be the replies to what the inside sends.
+            let unasked = self
+                .unasked
+                .get(&(sender.target as u8))
+                .filter(|_| self.has_named_tenants && network.side() == Side::Outside);
+            let unasked = unasked.map_or(0, |&it| of_kind.min(it.max(0).cast_unsigned()));
+            unasked.max(for_target + excess(of_kind))
         } else {
             0
         };
@@ -236,7 +249,10 @@ mod tests {
         let mut heavier = |(sender, network)| senders.rank(sender, network).heavier;
         let of_flood = (0..10_000).map(|n| heavier(flood(n))).sum::<f32>() / 10_000.0;
         let of_others = (0..5000).map(|n| heavier(others(n))).fold(1.0, f32::min);
-        assert!(of_flood < 0.01 && of_others > 0.5, "{of_flood} and {of_others}");
+        assert!(
+            of_flood < 0.01 && of_others > 0.5,
+            "the flood does not go first: {of_flood} and {of_others}"
+        );
     }
 
     #[test]
@@ -284,9 +300,7 @@ mod tests {
     }
 
     /// The tenant has a fifth of the queue, and the flood is for 16 addresses.
-    // Known issue: journal/bugs/tenants-shed-first.md
     #[test]
-    #[should_panic(expected = "the tenant is shed before the flood")]
     fn nor_before_one_that_is_spread_over_the_public_addresses() {
         let mut senders = Senders::default();
         let flood = |n| of_kind(Protocol::Udp as u8, Side::Outside, n, n % 16);
@@ -294,6 +308,21 @@ mod tests {
             .count(10_000, (0..10_000).map(|n| if n % 5 == 0 { packet(TenantId(1), n) } else { flood(n) }));
         let (sender, network) = packet(TenantId(1), 0);
         assert!(!senders.rank(sender, network).is_heavy, "the tenant is shed before the flood");
+    }
+
+    #[test]
+    fn a_spread_flood_of_the_tenants_own_protocol_goes_first_too() {
+        let flood = |n| of_kind(Protocol::Tcp as u8, Side::Outside, n, n % 16);
+        assert_goes_first_at(4, flood, |n| packet(TenantId(1), n));
+    }
+
+    /// It looks just like the tenant's downloads.
+    // Known issue: journal/bugs/tenants-shed-first.md
+    #[test]
+    #[should_panic(expected = "the flood does not go first")]
+    fn so_does_one_of_only_twice_the_tenants_packets() {
+        let flood = |n| of_kind(Protocol::Tcp as u8, Side::Outside, n, n % 16);
+        assert_goes_first(flood, |n| packet(TenantId(1), n));
     }
 
     #[test]
