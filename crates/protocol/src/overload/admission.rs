@@ -34,6 +34,9 @@ const SHORTEST_DEADLINE: Duration = Duration::from_millis(56);
 const FIRST_DEADLINE: Duration = Duration::from_millis(120);
 /// That limit falls by this part of the time that the overload has lasted, so it is gone after a second.
 const FIRST_DEADLINE_FALLS_BY: u32 = 16;
+/// The shares of a link's store from which the heaviest senders' deadlines are short, and from which all are.
+const SHORT_OF_MEMORY_FROM: f32 = 0.5;
+const ALL_SHORT_FROM: f32 = 0.75;
 /// Packets are shed only this soon after an acknowledgement. Any later, the worker that sent it may have died.
 const SHED_WITHIN: Duration = Duration::from_millis(15);
 /// A worker that has said for this long that it has time to spare has rested, and not only missed a turn.
@@ -258,24 +261,19 @@ impl Admission {
     }
 
     /// Sheds the oldest packets for as long as they are past their deadlines, and shows each to `shed` with its reason.
-    /// A link that `is_short_of_memory` has shorter deadlines, since a full buffer would drop the packets of all senders alike.
+    /// A link whose share of its `store_used` is over half has shorter deadlines, since a full buffer would drop the packets of all senders alike.
     ///
     /// True if it stops at a packet that must be numbered even if the window is full. A window that has shrunk may
     /// stay full for longer than any deadline, and the few packets of light senders would then go with the flood.
     /// One that is past its own deadline is shed like any other, or nothing would bound its delay.
     #[inline]
-    pub fn shed(
-        &mut self,
-        now: Time,
-        is_short_of_memory: bool,
-        mut shed: impl FnMut(&[u8], &'static str),
-    ) -> bool {
+    pub fn shed(&mut self, now: Time, store_used: f32, mut shed: impl FnMut(&[u8], &'static str)) -> bool {
         let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
         let mut is_spared = false;
         // Deadlines that fell and rose with each shedding would cut off the front of the queue, whoever had sent it.
-        backlog.was_short_of_memory |= is_short_of_memory;
+        backlog.was_short_of_memory |= store_used > SHORT_OF_MEMORY_FROM;
         let is_short_of_memory = backlog.was_short_of_memory;
-        let is_short = is_short_of_memory || self.load == Load::Draining;
+        let is_draining = self.load == Load::Draining;
         // Nothing is shed or spared for a worker that is silent.
         if now >= self.heard_at + STALL {
             return false;
@@ -285,16 +283,20 @@ impl Admission {
         let now = self.heard_at;
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
         // Grace serves the same purpose, so the two do not add up.
-        let least = if is_short_of_memory { Duration::ZERO } else { least.saturating_sub(self.credit.grace) };
+        let least = least.saturating_sub(self.credit.grace);
+        let deadline_of = |rank: &Rank| match deadline(rank, least, is_draining) {
+            usual if is_short_of_memory => deadline_in_shortage(rank, usual, store_used),
+            usual => usual,
+        };
         while let Some(it) = backlog.queue.front()
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
             && self.credit.has_met_overload(&it)
-            && age >= self.credit.grace + least
+            && age >= self.credit.grace + if is_short_of_memory { Duration::ZERO } else { least }
             && let Some(rank) = backlog.queue.rank_of_front()
             && let Some(it) = backlog.queue.front()
         {
-            if age < self.credit.grace + deadline(&rank, least, is_short) {
+            if age < self.credit.grace + deadline_of(&rank) {
                 is_spared = rank.heavier > SPARED_FROM
                     && backlog.queue.packets() > SPARED_FROM_PACKETS
                     && backlog.spared < self.granted / 2;
@@ -511,6 +513,14 @@ fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
     }
 }
 
+/// The heaviest senders get the shortest deadline at once. As a rule that frees enough, so the others lose their `usual`
+/// one only as the store fills further. If all fell together, the front of the queue would be shed whoever had sent it.
+fn deadline_in_shortage(rank: &Rank, usual: Duration, store_used: f32) -> Duration {
+    let short = deadline(rank, Duration::ZERO, true);
+    let room = ((ALL_SHORT_FROM - store_used) / (ALL_SHORT_FROM - SHORT_OF_MEMORY_FROM)).clamp(0.0, 1.0);
+    short + usual.saturating_sub(short).mul_f32(room * (2.0 * rank.heavier).min(1.0))
+}
+
 /// A fifth more than the time that was lost, less the part that any deadline allows for.
 fn grace_for(lost: Duration) -> Duration {
     (lost + lost / 5).saturating_sub(STALL)
@@ -546,7 +556,7 @@ mod tests {
             admission.handle_admit(Time::ZERO + at, Some(admit), 500, Some(lag));
             while at >= first_look
                 && admission
-                    .shed(Time::ZERO + at + silence, false, |packet, _| shed[usize::from(packet[0])] += 1)
+                    .shed(Time::ZERO + at + silence, 0.0, |packet, _| shed[usize::from(packet[0])] += 1)
             {
                 assert_eq!(shed[1], 0);
                 let mut backlog = admission.lend();
@@ -593,7 +603,7 @@ mod tests {
                 let now = Time::ZERO + Duration::from_millis(at_ms);
                 let lag = Lag { oldest: Time::ZERO, has_stalled: false, took_over_at: None };
                 admission.handle_admit(now, Some(Admit { window: 60, load }), 500, Some(lag));
-                admission.shed(now, false, |_, _| {});
+                admission.shed(now, 0.0, |_, _| {});
             }
             admission.waiting_packets() == 0
         };
@@ -617,20 +627,21 @@ mod tests {
             admission.handle_admit(now, Some(Admit { window: 60, load }), 500, Some(lag));
         };
         let at = |ms| Time::ZERO + Duration::from_millis(ms);
-        let [mut source, mut destination] = [(0, Load::Overloaded), (1, Load::Behind)].map(|(slot, load)| {
-            let mut admission = Admission::new(Time::ZERO, 3);
-            admission.push(Waiting {
-                arrived_at: Time::ZERO,
-                unread_for: Duration::ZERO,
-                has_left_overload: false,
-                slot: SlotId(slot),
-                sender: Sender { source: 0, target: 0 },
-                side: Side::Outside.into(),
-                packet: &[slot as u8],
+        let [mut source, mut destination] =
+            [(0_u32, Load::Overloaded), (1, Load::Behind)].map(|(slot, load)| {
+                let mut admission = Admission::new(Time::ZERO, 3);
+                admission.push(Waiting {
+                    arrived_at: at(slot.into()),
+                    unread_for: Duration::ZERO,
+                    has_left_overload: false,
+                    slot: SlotId(slot),
+                    sender: Sender { source: 0, target: 0 },
+                    side: Side::Outside.into(),
+                    packet: &[slot as u8],
+                });
+                hear(&mut admission, at(10), load);
+                admission
             });
-            hear(&mut admission, at(10), load);
-            admission
-        });
         let mut moving = Queue::default();
         let credit = source.give_up(at(10), Time::ZERO, |it| {
             moving.push(it);
@@ -640,7 +651,7 @@ mod tests {
         let mut shed_slots = Vec::new();
         for now in (20..200).step_by(10).map(at) {
             hear(&mut destination, now, Load::Behind);
-            destination.shed(now, false, |packet, _| shed_slots.push(packet[0]));
+            destination.shed(now, 0.0, |packet, _| shed_slots.push(packet[0]));
         }
         assert_eq!(shed_slots, [0]);
     }

@@ -57,11 +57,11 @@ impl Link {
         mut number: impl FnMut(&Waiting) -> Label,
         mut shed: impl FnMut(&[u8], &'static str),
     ) {
-        let is_short_of_memory = self.stored_bytes() > store.limit(self.stored_bytes()) / 2;
+        let store_used = self.stored_bytes() as f32 / store.limit(self.stored_bytes()).max(1) as f32;
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            let is_spared = self.admission.shed(now, is_short_of_memory, &mut shed);
+            let is_spared = self.admission.shed(now, store_used, &mut shed);
             let has_room = self.may_admit(now);
             if !has_room && !is_spared {
                 return;

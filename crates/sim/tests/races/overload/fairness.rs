@@ -79,9 +79,7 @@ fn a_heavy_sender_whose_slot_is_parked_takes_no_time_from_the_light_ones() {
     script.wait(s(5)).finish();
 }
 
-// Known issue: journal/bugs/half-full-first-cut.md
 #[test]
-#[should_panic(expected = "with a large store")]
 fn light_senders_lose_no_more_as_the_store_passes_half_full() {
     for load in [1.2, 1.3, 1.4, 1.5, 1.6] {
         let [large, small] = [ByteSize::mib(16), ByteSize::kib(160)].map(|store| {
