@@ -13,6 +13,8 @@ The leader had lost it too, because a dial of a coordinator was abandoned after 
 
 ## Fix
 A switch also counts a worker as leased if the switch's answers reach it and over 250 ms of its lease are left.
+A second independent test found that margin too wide for a delay of 650 ms with two switches, or 770 ms with three. So a worker also says that it is leased if that switch answers it and its lease has not lapsed for a whole round.
+To go by whether it holds at the moment of the request was tried, and kept a worker that had only scraps of a lease from being replaced.
 
 An abandoned dial's socket is kept for 550 ms more. If it is answered after all, the next dial waits 950 ms. A limit that grew with each failure would have slowed every return from a cut.
 With a round trip of 440 ms an instance was still out of the leader's reach 12 s after a cut, and is now back. Beyond 950 ms it still cannot connect.
@@ -23,3 +25,4 @@ Such an instance now keeps its slots and serves slowly. One that the leader stil
 ## Tests
 - `nor_if_it_is_cut_off_from_the_coordinators_too` in `crates/sim/tests/races/leases.rs`
 - `only_the_dial_after_a_late_answer_waits_longer` in `crates/node/src/streams/late_answers.rs`
+- `nor_if_its_lease_only_just_holds` in `crates/sim/tests/races/leases.rs`

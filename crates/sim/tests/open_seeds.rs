@@ -8,9 +8,7 @@ fn assert_passes(seed: u64) {
     }
 }
 
-// Known issue: journal/bugs/needless-fence.md
 #[test]
-#[should_panic(expected = "lost its flows, though no other worker was in reach")]
 fn a_worker_keeps_its_flows_while_no_other_is_in_reach() {
     assert_passes(1944001322);
 }
