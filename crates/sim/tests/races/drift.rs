@@ -423,12 +423,22 @@ impl Script {
 /// Each query is answered again after just under 50 s, and other tenants then get the ports. That is
 /// halfway through a freeze of 80 s. One clock is true before and after, and runs at these rates in the two halves.
 fn answer_late_while_a_clock_changes(odd: Site, percents: [u64; 2], hold_down: Duration, moves: bool) {
+    reply_late_while_a_clock_changes(Class::Query, odd, percents, hold_down, moves);
+}
+
+fn reply_late_while_a_clock_changes(
+    class: Class,
+    odd: Site,
+    percents: [u64; 2],
+    hold_down: Duration,
+    moves: bool,
+) {
     const SLOT: SlotId = SlotId(2047);
     let mut setup = Setup { threads: vec![1; 2], busy_slots: vec![SLOT], ..Setup::plain(2048) };
     setup.config.timeouts.port_hold_down = hold_down;
     let script = &mut with_clocks(setup, A, 100);
     let ask = |script: &mut Script| {
-        let flows: Vec<_> = (0..15).map(|_| script.world.traffic.ask(SLOT, Class::Query)).collect();
+        let flows: Vec<_> = (0..15).map(|_| script.world.traffic.ask(SLOT, class)).collect();
         script.wait(ms(10));
         assert!(flows.iter().all(|&flow| script.world.traffic.is_answered(flow)));
         flows
@@ -473,11 +483,17 @@ fn nor_does_one_that_came_after_its_hold_down_though_a_clock_changes_its_rate() 
 }
 
 /// The hold-downs were over before the switch froze, and 40 s before these answers came. No node remembers those flows.
+#[test]
+fn nor_does_one_whose_hold_down_was_over_before_the_switch_fell_silent() {
+    answer_late_while_a_clock_changes(SWITCHES[0], [109, 91], s(6), false);
+}
+
+/// Other UDP has no identifier by which to tell whose reply it is.
 // Known issue: journal/bugs/changed-rate.md
 #[test]
 #[should_panic(expected = "the others reached other tenants")]
-fn nor_does_one_whose_hold_down_was_over_before_the_switch_fell_silent() {
-    answer_late_while_a_clock_changes(SWITCHES[0], [109, 91], s(6), false);
+fn nor_does_such_a_reply_to_other_udp() {
+    reply_late_while_a_clock_changes(Class::Udp, SWITCHES[0], [109, 91], s(6), false);
 }
 
 /// The server sends every second by the frozen switch, from the last second of the quarantine on. Its client only listens.
