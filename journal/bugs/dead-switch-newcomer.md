@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-harm = "refusal"
-summary = "An instance that starts beside a dead switch waits the router's hold time again."
-breaks = ["B16", "D94"]
-when = "An instance starts and is filled while a switch is dead, and ports are short."
-effect = "Its new UDP is refused, DNS for up to 39 s from its start."
-remedy = "`ferry forget` the switch first."
+status = "mended"
 +++
 
 # dead-switch-newcomer: an instance that starts beside a dead switch waits the router's hold time again
@@ -21,8 +14,14 @@ Each worker times a switch's silence from when it first knows of that switch.
 
 ## Fix
 
-None yet. The offer of a move could say which switches the router has left, and since when.
+The offer of a move says for how long the source has known each silent switch not to be ready. The destination takes that word for the time before it knew of the switch itself.
+It does not if that switch has ever answered it, or it has been told that the switch is ready, or it has had to allow for a partition.
+
+## Cost
+
+A few bytes in an offer for each silent switch. A source that runs a build of format 7 does not say, so its destination waits as before.
 
 ## Tests
 
+- `nor_does_a_move_to_one_that_has_started_since` in `crates/sim/tests/races/dead_switch.rs`
 - `a_new_worker_knows_that_the_router_has_left_a_switch_that_died_long_ago` in `crates/protocol/src/age/routing.rs`

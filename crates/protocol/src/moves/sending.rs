@@ -84,6 +84,7 @@ impl Sending {
             flows,
             roster: party.roster.clone(),
             mtus: party.next_hops.found_mtus.clone(),
+            unready: party.routing.unready(party.now, party.membership.table().config.timing.lease),
         };
         party.membership.tell_worker(of.destination, of.epoch, offer);
         Self {

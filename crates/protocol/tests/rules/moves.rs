@@ -226,7 +226,17 @@ fn a_destination_promises_no_more_room_than_it_has() {
         workers.of.epoch = Epoch(epoch);
         let of = Move { slots: vec![SLOTS[epoch as usize]], ..workers.of.clone() };
         workers
-            .tell(A, B, &[Transfer::Offer { of, flows: 600, roster: Default::default(), mtus: Vec::new() }])
+            .tell(
+                A,
+                B,
+                &[Transfer::Offer {
+                    of,
+                    flows: 600,
+                    roster: Default::default(),
+                    mtus: Vec::new(),
+                    unready: Vec::new(),
+                }],
+            )
             .transfers
     });
     assert_eq!(answers, [vec![], vec![Transfer::Abort(Abort::NoRoom)]]);
@@ -253,10 +263,16 @@ fn a_destination_ignores_a_second_copy_of_a_part() {
 fn another_move(workers: &mut Workers, parts: u32) -> Vec<Transfer> {
     workers.of = Move { slots: vec![SLOTS[1]], ..workers.tier.a_move(3) };
     let parts = (1..=parts).map(|number| Transfer::Part { number, patches: Vec::new(), is_urgent: false });
-    [Transfer::Offer { of: workers.of.clone(), flows: 0, roster: Default::default(), mtus: Vec::new() }]
-        .into_iter()
-        .chain(parts)
-        .collect()
+    [Transfer::Offer {
+        of: workers.of.clone(),
+        flows: 0,
+        roster: Default::default(),
+        mtus: Vec::new(),
+        unready: Vec::new(),
+    }]
+    .into_iter()
+    .chain(parts)
+    .collect()
 }
 
 #[test]

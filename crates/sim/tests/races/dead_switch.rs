@@ -66,6 +66,18 @@ fn nor_does_a_move_to_another_instance_begin_that_afresh() {
     assert_eq!(open_for(script, s(20)).len(), 100);
 }
 
+#[test]
+fn nor_does_a_move_to_one_that_has_started_since() {
+    let script = &mut few_ports();
+    script
+        .now(&SWITCHES[..1], Harm::Crash, FOR_GOOD)
+        .wait(s(45))
+        .now(&[B, C], Harm::Crash, ms(10))
+        .wait(s(2));
+    assert_ne!(script.begin(Goal::Drain(InstanceId(0))).wait(s(3)).servers(SLOT.0), [A]);
+    assert_eq!(open_for(script, s(20)).len(), 100, "it waits again");
+}
+
 /// Until the router leaves it, every packet of every open flow goes to the frozen switch. After that the clients wait for
 /// nearly a timeout. New flows want their ports all the while.
 #[test]
