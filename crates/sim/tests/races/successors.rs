@@ -1537,10 +1537,8 @@ fn successors_serve_within_five_seconds_though_the_dead_owners_reports_are_five_
     assert!(successor_comes_though_last_reports_are_late_by(s(5)), "no heir five seconds after");
 }
 
-/// B has the configuration, and cannot leave until C hears a leader. C is named, since B is leaving.
-// Known issue: journal/bugs/late-heirs.md
+/// B has the configuration, and cannot leave until C hears a leader.
 #[test]
-#[should_panic(expected = "there is no reset")]
 fn successors_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving() {
     let (mut script, _, flow) = two_serving();
     script.now(&COORDINATORS, mute(&[C], BREAKS), FOR_GOOD).configure(|config| config.timeouts.udp *= 2);
