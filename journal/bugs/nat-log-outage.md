@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["D87"]
 harm = "lost data"
 summary = "A power cut, or a disk that falls 590,000 lines behind, loses NAT log lines."
-when = "An instance's host loses power, or its disk falls about 590,000 lines behind one worker. Or a container is killed whole, and its `/dev/shm` goes with it. Or an instance is killed on a full disk and restarted at once."
+when = "An instance's host loses power, or its disk falls about 590,000 lines behind one worker. Or a container is killed whole, and its `/dev/shm` goes with it."
 effect = "The lines that were not on the disk are lost, or all that find no room. Those flows have carried traffic. `ferry who` reports that time as uncertain."
 remedy = "Give the log a disk of its own, and a container a `/dev/shm` that outlasts it. Watch `ferry_worker_nat_log_errors_total` and `ferry_worker_nat_log_lost_total`."
 +++
@@ -17,16 +17,21 @@ It is what is left of [nat-log-tail](nat-log-tail.md), by a reading of the code.
 ## Cause
 A flow carries traffic before its line is on a disk, and memory is finite and does not outlast the power.
 
-An independent test also found a spool left behind. A successor that starts while the dead instance's child still holds the spool does not look again, and the child then fails on the full disk.
-Those lines stay in `/dev/shm` until the next restart, and a reboot loses them. The successor should keep looking. That has no test yet.
+A spool that a restart left behind was a part of this, and is [mended](stranded-spool.md).
 
-## Fix
-None keeps all of D87, which also says that a worker never waits for the log.
+## Why no system could do better
+The claim is that no system both logs every flow that it carries and never makes a new flow wait for the log. The manual promises the second: no packet waits for the disk.
 
-- **A stall.** While the disk takes nothing, each new flow adds a line that only memory holds. Any bound is reached in time. The worker must then lose a line or refuse a flow, and to refuse would let one full disk stop all of an instance's new connections.
-- **A power cut.** If a first packet leaves before its line has been synced or has left the host, the power can fail between the two. To wait would add a sync to every new connection, and turn each stall into an outage.
+- **A stall.** Let every disk that the instance can reach take nothing, while new flows go on opening and closing. Each has addresses and times that its client chose, so their lines cannot be stored in less than some bits each.
+  Memory is finite. So in time the instance must forget a line or refuse a flow. Only the bound is a choice.
+- **A power cut.** Take the moment at which a flow's first packet leaves. If its line must be on a disk or on another host by then, the packet has waited for the log. If not, cut the power at that moment.
+  All that survives is then the same as in a run without that flow.
+- **A container that is killed with its `/dev/shm`** is the same case. The only memory that outlasts it is the page cache of the log's files, and a write to that can wait for the disk. On a sound disk it loses 10 ms of lines, and not a second.
 
-To send each line to another host as well would narrow both, and was not tried. That host would need a disk for the log, and the link to it can be down at the same moment.
+So one of the two must give way. To wait would add a sync to every new connection, and let one full disk stop all of an instance's new connections.
+Ferry keeps the traffic, counts the lines that a stall takes, and never gives a certain answer for a time whose lines may be missing.
+
+To send each line to another host as well would narrow the gap but not close it, since the link to that host can be down at the same moment. It was not tried.
 
 ## Tests
 - `so_it_is_however_long_the_stall` in `crates/node/src/nat_log/tests/spool.rs`, expected to fail

@@ -110,9 +110,13 @@ impl Recorder {
         scribe.progress = progress;
         let (dir, shared) = (dir.to_owned(), Arc::downgrade(&troubles));
         std::thread::Builder::new().name("nat log recovery".into()).spawn(move || {
-            while let (Err(error), Some(troubles)) = (recover(&dir, None), shared.upgrade()) {
-                error!(%error, "cannot recover a dead worker's NAT log lines from {}", spool::FOLDER);
-                troubles.errors.fetch_add(1, Relaxed);
+            // A spool that another process holds now may be left behind at any time.
+            while let (recovered, Some(troubles)) = (recover(&dir, None), shared.upgrade()) {
+                if let Err(error) = recovered {
+                    error!(%error, "cannot recover a dead worker's NAT log lines from {}", spool::FOLDER);
+                    troubles.errors.fetch_add(1, Relaxed);
+                }
+                drop(troubles);
                 std::thread::sleep(RECOVER_AGAIN_AFTER);
             }
         })?;

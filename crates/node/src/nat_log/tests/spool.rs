@@ -70,6 +70,23 @@ fn a_spool_that_the_disk_refuses_is_kept_for_the_next_instance() {
     assert!(all_text(&folder).contains(PORT));
 }
 
+/// The dead instance's child holds the spool while the next instance starts, and then gives up.
+#[test]
+fn a_spool_that_is_let_go_after_the_next_instance_has_started_is_recovered() {
+    let dir = tempfile::tempdir().unwrap();
+    let held = spooled(dir.path(), &[opened(1)], 0);
+    let successor = Recorder::start(dir.path(), Default::default()).unwrap();
+    std::thread::sleep(Duration::from_millis(500));
+    drop(held);
+    let until = Instant::now() + Duration::from_secs(30);
+    while !all_text(dir.path()).contains(PORT) && Instant::now() < until {
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    let text = all_text(dir.path());
+    successor.finish().and_then(|()| Ok(recover_own(dir.path())?)).unwrap();
+    assert!(text.contains(PORT), "the spool is stranded");
+}
+
 /// The disk stalls while so many flows open. The queue has room for two, and the backlog for a hundred.
 fn logged_after_a_stall(flows: u8) -> Vec<Entry> {
     let (queue, entries) = mpsc::sync_channel(2);
