@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D67"]
-harm = "wrong answer"
-summary = "`ferry roll` can leave the tier one instance smaller, and exit with 0."
-when = "An instance was drained, and came to serve again without a `fill`, as when the only other one was drained. Then the tier is rolled."
-effect = "That instance is left empty, and the roll reports success."
-remedy = "Run `ferry fill` for that instance before the roll, or `ferry scale` afterwards."
+status = "mended"
 +++
 
 # roll-shrinks: a roll does not refill an instance that was once drained
@@ -18,7 +11,13 @@ An independent test ran `drain 1`, `drain 0` and `fill 0` in a tier of two, so t
 The wanted size still lists instance 1 as drained, although it serves. So the roll takes it for one that [is to stay empty](roll-fills.md).
 
 ## Fix
-None has been tried. An instance that serves again should no longer count as drained.
+The roll fills an instance again whenever its own drain has lowered the wanted size, unless an operator had left that instance cordoned.
+
+To take an instance off the list as soon as it serves was rejected. If another instance dies during a roll, the leader fills the one that has just been restarted. The roll's `fill` would then raise nothing, and the tier would stay smaller.
+
+## Cost
+None.
 
 ## Tests
-- `a_roll_refills_an_instance_that_was_once_drained_and_serves_again` in `crates/ferry/tests/commands/upkeep.rs`, expected to fail
+- `a_roll_refills_an_instance_that_was_once_drained_and_serves_again` in `crates/ferry/tests/commands/upkeep.rs`
+- `nor_does_a_roll_grow_the_tier_if_that_instance_is_the_only_one_that_serves` in `crates/ferry/tests/commands/upkeep.rs`

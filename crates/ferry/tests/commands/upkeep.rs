@@ -154,9 +154,7 @@ fn nor_does_that_instance_end_up_in_the_place_of_the_only_one_that_served() {
     }
 }
 
-// Known issue: journal/bugs/roll-shrinks.md
 #[test]
-#[should_panic(expected = "the roll has shrunk the tier")]
 fn a_roll_refills_an_instance_that_was_once_drained_and_serves_again() {
     let (_turn, shell) = (take_turn(), Shell::new());
     let tier = start(&shell, 2, 0);
@@ -166,6 +164,18 @@ fn a_roll_refills_an_instance_that_was_once_drained_and_serves_again() {
     assert_eq!(status(&shell).serving(), 2);
     roll_with(&tier, |_| ()).unwrap();
     assert_eq!(status(&shell).serving(), 2, "the roll has shrunk the tier");
+}
+
+#[test]
+fn nor_does_a_roll_grow_the_tier_if_that_instance_is_the_only_one_that_serves() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 2, 0);
+    for command in ["drain 1", "drain 0"] {
+        shell.ok(command);
+    }
+    roll_with(&tier, |_| ()).unwrap();
+    let Status { size, instances, .. } = status(&shell);
+    assert_eq!((size.wanted, instances[0].slots, instances[0].cordoned), (1, 0, true));
 }
 
 #[test]

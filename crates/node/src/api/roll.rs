@@ -136,9 +136,11 @@ impl<'a> Roll<'a> {
             Some(old) if self.is_old(old) => {
                 check_health(&status)?;
                 self.check_replaced(&status)?;
+                // One that has been given slots since its drain is still listed as drained.
+                let lowers_size = old.slots > 0 && status.serving().max(2) <= status.size.wanted.into();
                 let note = if old.cordoned && !self.was_drained_by_a_roll(id)? {
                     WAS_CORDONED
-                } else if status.size.drained.contains(&id) {
+                } else if status.size.drained.contains(&id) && (old.cordoned || !lowers_size) {
                     WAS_DRAINED
                 } else {
                     ""
