@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = []
-harm = "security"
-summary = "Whoever has one switch's or instance's files can forge any other node's datagrams."
-when = "One switch's or instance's files are stolen."
-effect = "The thief can forge any node's datagrams until the keys are rotated, and can aim flows at one instance for good."
-remedy = "`ferry keys revoke` that node."
+status = "mended"
 +++
 
 # shared-secret: one node's files can seal datagrams in any node's name
@@ -17,11 +10,20 @@ By a reading of [SECURITY.md](../../SECURITY.md), and then in the test below. No
 ## Cause
 Every key for datagrams is derived from one secret, which every switch and instance holds, and from names that are public (`crates/node/src/seal`). Certificates tell nodes apart only on connections.
 
-Two more things outlast or widen such a theft. The hash key is fixed when a tier is founded, so whoever once read it can aim flows at one instance, even after a rotation.
-And the stock etcd that `ferry up` falls back on admits any node of the tier. The test shows neither of those.
-
 ## Fix
-None has been tried. Each pair of nodes could agree on a key of its own, from public keys in the table.
+Each pair of nodes has a key of its own, which `ferry keys` derives from a master key. A node's `fabric.secret` has only the keys of the pairs that it is in, and those cover nodes that are issued later too (`crates/node/src/keys/pairwise.rs`).
+
+Keys that were made before stay as they are, so an upgrade changes nothing. The first rotation after the tier has been finalized makes pairwise ones. A build of format 7 refuses such files at its start.
+
+Public keys in the routing table were rejected. Nodes talk to lives that their tables do not list yet, as after a redirect or a recovery from disk. They would have had to fall back on the shared secret then, and a forger could always ask for that.
+
+What a theft still allows is open, as [stolen-files](stolen-files.md).
+
+## Cost
+A node's file grows by 160 bytes for each lower id, which is 32 KB for switch 200. A switch and an instance that have files of their own can no longer share one `fabric.secret`.
+The first datagram from each life takes up to two more HMACs, and so does a forged one in an unknown name. The others cost the same as before.
 
 ## Tests
-- Expected to fail: `one_nodes_secrets_seal_nothing_in_anothers_name` in `crates/node/src/seal/tests.rs`
+- `one_nodes_secrets_seal_nothing_in_anothers_name` in `crates/node/src/seal/tests.rs`
+- `any_two_nodes_agree_whether_they_have_their_own_files_or_their_roles` in `crates/node/src/seal/tests.rs`
+- `keys_of_format_7_stay_as_they_are_until_a_rotation_of_a_tier_that_has_left_it` in `crates/node/src/keys/tests.rs`

@@ -195,7 +195,7 @@ def doors():
 
         key = re.search(r'hash_key = "(\w+)"', t.config())[1]
         secrets = [text for half in (key[:16], key[16:]) for text in (half, str(int(half, 16)))]
-        secrets += [t.token("operator"), (t.keys / "fabric.secret").read_text().strip()]
+        secrets += [t.token("operator"), *re.findall(r"\w{32,}", (t.keys / "fabric.secret").read_text())]
         shown += [subprocess.getoutput(f"cd {t.dir}/.ferry; cat output/* layout.json prometheus/*; ps -eo args")]
         shown += [t.page(name)[1] for name in t.pids]
         expect(

@@ -17,8 +17,8 @@ use serde::{Deserialize, Serialize};
 use super::certificate::{leaf_params, names, new_key, root_params};
 use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, numbered_line, rotating_tokens};
 use super::{
-    Contents, Generation, Keys, NodeName, Role, Stage, Token, hex, parse_certificates, random, read,
-    write_private,
+    Contents, Generation, Keys, NodeName, Role, Stage, Token, hex, pairwise, parse_certificates, random,
+    read, write_private,
 };
 
 const STATE: &str = "authority.json";
@@ -32,6 +32,8 @@ pub struct Authority {
     state: State,
     /// It holds the lock.
     handle: File,
+    /// Whether every node is known to read [pairwise keys](pairwise), which builds of format 7 do not.
+    pub(super) may_go_pairwise: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,9 +65,19 @@ struct Secrets {
 }
 
 impl Secrets {
-    fn new(tier: &str, number: u32, validity: Duration) -> Result<Self> {
+    fn new(tier: &str, number: u32, validity: Duration, is_pairwise: bool) -> Result<Self> {
         let ((root, root_key), secret) = (new_root(tier, number, 0, validity)?, || hex(&random::<32>()));
-        Ok(Self { number, root, root_key, fabric: secret(), tokens: [secret(), secret()] })
+        let fabric = if is_pairwise { pairwise::new_master() } else { secret() };
+        Ok(Self { number, root, root_key, fabric, tokens: [secret(), secret()] })
+    }
+
+    /// Its part of a node's file, or of a role's. Each word has a line. A build of format 7 reads only the last, and refuses
+    /// that as too short, instead of sealing with a key that nobody accepts.
+    fn fabric_lines(&self, node: Option<NodeName>) -> Result<String> {
+        let share = node.map_or(Some(self.fabric.clone()), |node| pairwise::share_of(&self.fabric, node));
+        let share =
+            share.with_context(|| format!("this directory's {FABRIC_SECRET} is that of a single node"))?;
+        Ok(share.split(' ').map(|word| numbered_line(self.number, word)).collect())
     }
 
     /// Whether it can sign certificates that would last.
@@ -172,8 +184,8 @@ impl Authority {
         let handle = lock(dir)?;
         let exists = Keys::authority_path(dir).exists() || dir.join(STATE).exists();
         ensure!(!exists, "{} already holds keys; choose an empty directory", dir.display());
-        let state = State::new(vec![Secrets::new("", 1, validity)?], hosts.into())?;
-        let authority = Self { dir: dir.into(), state, handle };
+        let state = State::new(vec![Secrets::new("", 1, validity, true)?], hosts.into())?;
+        let authority = Self { dir: dir.into(), state, handle, may_go_pairwise: true };
         authority.save().map(|()| authority)
     }
 
@@ -197,7 +209,8 @@ impl Authority {
         if let ([only], Ok(tokens)) = (&mut state.generations[..], load_tokens(dir)) {
             only.tokens = tokens;
         }
-        Ok(Self { dir: dir.into(), state, handle })
+        let may_go_pairwise = state.generations.iter().any(|it| pairwise::is_master(&it.fabric));
+        Ok(Self { dir: dir.into(), state, handle, may_go_pairwise })
     }
 
     pub fn dir(&self) -> &Path {
@@ -277,7 +290,7 @@ impl Authority {
                 Step::Done
             }
             [only] => {
-                let mut next = Secrets::new(tier, only.number + 1, validity)?;
+                let mut next = Secrets::new(tier, only.number + 1, validity, self.may_go_pairwise)?;
                 if keep_tokens {
                     next.tokens = only.tokens.clone();
                 }
@@ -326,19 +339,20 @@ impl Authority {
 
     fn write_files(&self, dir: &Path, role: Role, node: Option<NodeName>) -> Result<()> {
         let generations = &self.state.generations;
-        let lines = |text: fn(&Secrets) -> String| -> String {
-            generations.iter().map(|it| numbered_line(it.number, &text(it))).collect()
-        };
         match (role, &generations[..]) {
-            (Role::Switch | Role::Instance, [Secrets { number: 1, fabric, .. }]) => {
+            (Role::Switch | Role::Instance, [Secrets { number: 1, fabric, .. }])
+                if !pairwise::is_master(fabric) =>
+            {
                 replace(&dir.join(FABRIC_SECRET), fabric)?;
             }
             (Role::Switch | Role::Instance, _) => {
-                replace(&dir.join(FABRIC_SECRET), &lines(|it| it.fabric.clone()))?
+                let lines: Result<String> = generations.iter().map(|it| it.fabric_lines(node)).collect();
+                replace(&dir.join(FABRIC_SECRET), &lines?)?
             }
             (Role::Coordinator, _) => {
                 if self.is_rotating() {
-                    replace(&dir.join(ROTATING_TOKENS), &lines(|it| it.tokens.join(" ")))?;
+                    let lines = generations.iter().map(|it| numbered_line(it.number, &it.tokens.join(" ")));
+                    replace(&dir.join(ROTATING_TOKENS), &String::from_iter(lines))?;
                 }
                 for (kind, token) in Token::ALL.into_iter().zip(&self.in_use()?.tokens) {
                     replace(&kind.path(dir), token)?;

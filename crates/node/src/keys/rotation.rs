@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, ensure};
 use ferry_wire::api::Status;
+use ferry_wire::format::FIRST_TAGGED;
 
 use super::{Authority, DEFAULT_VALIDITY, KeyReport, NodeKeys, NodeName, Role, Stage, Step, parse_validity};
 use crate::BadInput;
@@ -46,6 +47,9 @@ impl Rotation {
         let revoked = authority.revoked().clone();
         self.check_tokens(revoked.iter().copied())?;
         let nodes = if self.unchecked { Vec::new() } else { self.await_nodes(authority, client)? };
+        if !authority.may_go_pairwise && !self.unchecked && authority.stage()?.trusts.len() == 1 {
+            authority.may_go_pairwise = client.status().is_ok_and(|tier| tier.format > FIRST_TAGGED);
+        }
         guard(authority)?;
         let step = authority.advance(self.valid_for, self.keep_tokens)?;
         for NodeKeys { node, keys } in nodes.iter().filter(|_| step == Step::Done) {

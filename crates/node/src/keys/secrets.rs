@@ -36,7 +36,7 @@ impl Token {
     }
 }
 
-/// What switches and instances share, and derive the keys of their datagrams from.
+/// What switches and instances derive the keys of their datagrams from. [`super::pairwise`] says how.
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct FabricSecrets {
     /// The generation with which to seal.
@@ -57,7 +57,7 @@ pub(super) fn fabric_secret(dir: &Path, generation: u32) -> Result<String> {
     let path = dir.join(FABRIC_SECRET);
     let text = read(&path)?;
     let whole: String = text.split_whitespace().collect();
-    let secrets = numbered_lines(&text).unwrap_or_else(|| [(1, whole.as_str())].into());
+    let secrets = numbered_lines(&text).unwrap_or_else(|| [(1, whole)].into());
     long_enough(&path, secrets.get(&generation).with_context(|| lacks(&path, generation))?)
 }
 
@@ -65,7 +65,8 @@ pub(super) fn fabric_secret(dir: &Path, generation: u32) -> Result<String> {
 pub(super) fn rotating_tokens(dir: &Path, generation: u32) -> Result<[String; 2]> {
     let path = dir.join(ROTATING_TOKENS);
     let text = read(&path)?;
-    let both = numbered_lines(&text).and_then(|lines| lines.get(&generation)?.split_once(' '));
+    let lines = numbered_lines(&text).unwrap_or_default();
+    let both = lines.get(&generation).and_then(|line| line.split_once(' '));
     let (operator, viewer) = both.with_context(|| lacks(&path, generation))?;
     Ok([long_enough(&path, operator)?, long_enough(&path, viewer)?])
 }
@@ -74,12 +75,15 @@ pub(super) fn numbered_line(generation: u32, text: &str) -> String {
     format!("generation {generation}: {text}\n")
 }
 
-fn numbered_lines(text: &str) -> Option<BTreeMap<u32, &str>> {
-    let lines = text.trim().lines().map(|line| {
+/// The lines of one generation are joined by spaces.
+fn numbered_lines(text: &str) -> Option<BTreeMap<u32, String>> {
+    let mut all = BTreeMap::<u32, String>::new();
+    for line in text.trim().lines() {
         let (generation, rest) = line.strip_prefix("generation ")?.split_once(':')?;
-        Some((generation.parse().ok()?, rest.trim()))
-    });
-    lines.collect::<Option<BTreeMap<_, _>>>().filter(|lines| !lines.is_empty())
+        let (known, rest) = (all.entry(generation.parse().ok()?), rest.trim());
+        known.and_modify(|text| text.extend([" ", rest])).or_insert_with(|| rest.into());
+    }
+    Some(all).filter(|all| !all.is_empty())
 }
 
 fn lacks(path: &Path, generation: u32) -> String {

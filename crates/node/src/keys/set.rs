@@ -12,6 +12,7 @@ use rustls::server::danger::ClientCertVerifier;
 use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
+use super::pairwise::share_of;
 use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, rotating_tokens};
 use super::{
     Contents, FabricSecrets, Generation, Holder, Keys, Role, Stage, Token, parse_certificates, provider, read,
@@ -124,6 +125,14 @@ impl KeySet {
         set.verifier.verify_client_cert(&set.der, &[], in_time).with_context(|| {
             format!("no root in ca.pem has signed the certificate {path}; copy all of this node's files")
         })?;
+        for secret in set.fabric.accepted.values_mut() {
+            *secret = share_of(secret, name).with_context(|| {
+                format!(
+                    "{} is not that of {name}; copy all of this node's files",
+                    dir.join(FABRIC_SECRET).display()
+                )
+            })?;
+        }
         if name.role == Role::Coordinator {
             set.read_tokens(dir)?;
         }

@@ -147,6 +147,35 @@ fn a_running_node_refuses_files_that_would_cut_it_off() {
 }
 
 #[test]
+fn a_running_node_takes_its_roles_fabric_secret_for_its_own_and_refuses_another_nodes() {
+    let (dir, authority) = authority(&["switch-1", "instance-1"]);
+    let (running, file) = (Node::start(&authority, "switch-1"), ["fabric.secret".into()]);
+    assert_eq!(running.give(dir.path(), &file).refusal, None);
+    let refusal = running.give(&authority.folder_of(name("instance-1")), &file).refusal.unwrap_or_default();
+    assert!(refusal.contains("is not that of switch-1"), "{refusal}");
+}
+
+#[test]
+fn keys_of_format_7_stay_as_they_are_until_a_rotation_of_a_tier_that_has_left_it() {
+    let ((dir, first), old) = (authority(&[]), "0123456789abcdef".repeat(4));
+    let (state, master) = (dir.path().join("authority.json"), secrets::fabric_secret(dir.path(), 1).unwrap());
+    fs::write(&state, read(&state).unwrap().replace(&master, &old)).unwrap();
+    drop(first);
+    let mut authority = Authority::open(dir.path()).unwrap();
+    authority.issue(&[name("switch-1")], &[]).unwrap();
+    let file = authority.folder_of(name("switch-1")).join("fabric.secret");
+    assert_eq!(read(&file).unwrap().trim(), old);
+    let running = Node::start(&authority, "switch-1");
+    for has_left in [false, true] {
+        authority.may_go_pairwise |= has_left;
+        while authority.advance(YEAR, false).unwrap() != Step::Done {
+            assert_eq!(running.give_all(file.parent().unwrap()).refusal, None);
+        }
+        assert_eq!(read(&file).unwrap().contains("pairwise"), has_left);
+    }
+}
+
+#[test]
 fn files_that_windows_has_saved_are_the_same_keys() {
     let (_dir, mut authority) = authority(&["switch-0", "coordinator-0"]);
     authority.advance(YEAR, false).unwrap();

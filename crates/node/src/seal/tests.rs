@@ -1,6 +1,13 @@
 //! A sealed datagram opens once, unchanged, and only for the life that it was meant for.
 
+use std::collections::BTreeSet;
+use std::path::Path;
+use std::time::Duration;
+
+use ferry_wire::InstanceId;
+
 use super::*;
+use crate::keys::{Authority, Keys, Role};
 
 const TIER: Identity = Identity::at_founding(7);
 
@@ -150,16 +157,62 @@ fn a_change_of_secret_loses_no_late_datagram_and_lets_none_in_twice() {
     assert_eq!([&new, &old].map(|it| open(&mut receiver, it)), [Err(Rejection::Replayed); 2]);
 }
 
-// Known issue: journal/bugs/shared-secret.md
-/// Every node's files hold the same secret, and nothing else goes into a key but names that are public.
+/// A new tier's keys, with a folder for each of these nodes.
+fn issued(peers: &[Peer]) -> (tempfile::TempDir, Authority) {
+    let dir = tempfile::tempdir().unwrap();
+    let mut authority = Authority::create(dir.path(), &[], Duration::from_hours(48)).unwrap();
+    authority.issue(&Vec::from_iter(peers.iter().map(|it| it.node.into())), &[]).unwrap();
+    (dir, authority)
+}
+
+/// It goes by the name of `peer`, with the files of a role in this folder.
+fn living_on(folder: &Path, role: Role, peer: Peer) -> Seal {
+    let mut seal = Seal::new(&Keys::load(folder, role).unwrap().current().fabric, peer.node, 1000);
+    seal.begin_life(TIER, peer.incarnation);
+    seal
+}
+
+fn instance(id: u16, thread: u16) -> Peer {
+    worker(WorkerId::new(InstanceId(id), thread).0, 2)
+}
+
 #[test]
-#[should_panic(expected = "a worker's secret sealed a datagram in a switch's name")]
 fn one_nodes_secrets_seal_nothing_in_anothers_name() {
-    let (named, to) = (switch(0, 1), worker(0, 2));
-    let mut other = Seal::new(&living(worker(1, 3)).secrets, named.node, 1000);
-    other.begin_life(TIER, named.incarnation);
-    let opened = open(&mut living(to), &sealed(&mut other, to));
-    assert_ne!(opened, Ok(named), "a worker's secret sealed a datagram in a switch's name");
+    let peers = [switch(0, 1), instance(0, 0), instance(1, 0), switch(3, 1)];
+    let (_dir, authority) = issued(&peers);
+    let with_files_of =
+        |own: Peer, name| living_on(&authority.folder_of(own.node.into()), own.node.into(), name);
+    for (thief, named, to) in (0..64).map(|n| (peers[n % 4], peers[n / 4 % 4], peers[n / 16])) {
+        let opened = open(&mut with_files_of(to, to), &sealed(&mut with_files_of(thief, named), to));
+        assert!(thief == to || opened.is_ok() == (thief == named), "{thief:?} as {named:?} to {to:?}");
+    }
+    let words = peers.map(|it| {
+        let secret = &with_files_of(it, it).secrets.accepted[&1];
+        Vec::from_iter(secret.split(' ').filter(|word| word.len() == 64).map(String::from))
+    });
+    assert_eq!(BTreeSet::from_iter(words.concat()).len(), 1 + 2 + 4 + 7, "two nodes' files have one key");
+}
+
+// Known issue: journal/bugs/stolen-files.md
+#[test]
+#[should_panic(expected = "an instance's files sealed a datagram in a switch's name")]
+fn nor_do_the_files_that_all_instances_share() {
+    let ((dir, _authority), named, to) = (issued(&[]), switch(0, 1), instance(0, 0));
+    let forged = sealed(&mut living_on(dir.path(), Role::Instance, named), to);
+    let opened = open(&mut living_on(dir.path(), Role::Instance, to), &forged);
+    assert_ne!(opened, Ok(named), "an instance's files sealed a datagram in a switch's name");
+}
+
+#[test]
+fn any_two_nodes_agree_whether_they_have_their_own_files_or_their_roles() {
+    let peers = [switch(0, 1), instance(0, 0), instance(0, 1), switch(9, 1), instance(4095, 0)];
+    let (dir, authority) = issued(&peers);
+    let both = |it: Peer| [dir.path().into(), authority.folder_of(it.node.into())].map(|folder| (it, folder));
+    let all = Vec::from_iter(peers.into_iter().flat_map(both));
+    for ((from, theirs), (to, ours)) in all.iter().flat_map(|from| all.iter().map(move |to| (from, to))) {
+        let datagram = sealed(&mut living_on(theirs, from.node.into(), *from), *to);
+        assert_eq!(open(&mut living_on(ours, to.node.into(), *to), &datagram), Ok(*from));
+    }
 }
 
 #[test]
