@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D25"]
-harm = "security"
-summary = "A forger with no key, who can read the fabric, can spoil a switch's datagrams to an instance of several workers."
-when = "Somebody can send UDP to an instance of several workers from a switch's address, and either reads that switch's datagrams or gets over a hundred of their own between two of them."
-effect = "Bundles that came in pieces are lost and retransmitted, so their packets are late. No forged packet is accepted."
-remedy = "Keep the network between nodes private, and filter forged sources."
+status = "mended"
 +++
 
 # unauthenticated-envelope: a forged piece spoils a switch's datagram to an instance
@@ -19,11 +12,14 @@ A switch joins the bundles for an instance's workers, and cuts the whole into pi
 The worker puts pieces together by their source address and a number, and a later piece overwrites an earlier one. The seal then fails, so nothing forged is accepted, but the true bundle is lost and must be retransmitted.
 
 ## Fix
-It is mended in part. The number used to count up, and is now random, so a forger must see one piece and have its own arrive before the last. The format is the same, and the cost is one random number for each datagram.
-A blind forger can still push a partial datagram out of the 8 MiB for reassembly, with about 128 pieces between two that were sent back to back (reasoned).
+From format 8 on, the switch seals each piece for the worker that puts them together. Those seals have keys and replay windows of their own, so that pieces do not make the bundles in them look old.
+Pieces with no seal, which a switch sends until it hears of format 8, are put together apart. So they can neither change a sealed datagram nor push it out.
 
-Each piece could be sealed, at the cost of a new kind of datagram and a second tag over the same bytes. That was not tried.
+A random number in each datagram, which was the first attempt, stopped only a forger who could not read the fabric.
+
+## Cost
+A datagram that must be cut has 32 more bytes in each piece, and one more pass of GMAC at each end. That was not timed. One that fits the MTU is sent as before.
 
 ## Tests
-- `a_forged_piece_changes_nothing` in `crates/node/src/driver/instance_link/tests.rs`
-- Expected to fail: `nor_does_one_whose_forger_has_seen_the_first` in `crates/node/src/driver/instance_link/tests.rs`
+- `nor_does_one_whose_forger_has_seen_the_first` in `crates/node/src/driver/instance_link/tests.rs`
+- `the_pieces_of_format_7_have_no_seal_and_are_still_taken` in `crates/node/src/driver/instance_link/tests.rs`

@@ -21,6 +21,8 @@ pub struct Relay {
     pub address: SocketAddr,
     /// The most that the path carries in one datagram, besides a seal.
     pub payload_bytes: usize,
+    /// The worker at that address, for which each piece is to be sealed. None in format 7, whose builds take no such pieces.
+    pub sealed_for: Option<Owner>,
 }
 
 /// The choices of one switch. A worker that is alone in its instance, or in a small tier, is not listed.
@@ -64,10 +66,15 @@ impl Relays {
         }
     }
 
-    /// The address of this worker's relay. None if either of them is bypassed, or has a path that `is_narrow`.
-    pub fn of(&self, now: Time, to: Owner, is_narrow: impl Fn(WorkerId) -> bool) -> Option<SocketAddr> {
+    /// This worker's relay, and its address. None if either of them is bypassed, or has a path that `is_narrow`.
+    pub fn of(
+        &self,
+        now: Time,
+        to: Owner,
+        is_narrow: impl Fn(WorkerId) -> bool,
+    ) -> Option<(Owner, SocketAddr)> {
         let sound = |worker| self.0.get(&worker).filter(|it| now >= it.bypassed_until && !is_narrow(worker));
         let own = sound(to.worker).filter(|it| it.incarnation == to.incarnation)?;
-        sound(own.relay).map(|it| it.address)
+        sound(own.relay).map(|it| (Owner { worker: own.relay, incarnation: it.incarnation }, it.address))
     }
 }

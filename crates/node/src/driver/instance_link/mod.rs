@@ -8,8 +8,8 @@
 //! ```
 //!
 //! A whole that exceeds the MTU is cut into equal pieces, which make one trip through each kernel (GSO and GRO).
-//! Only the parts are authenticated. The number is random, so only somebody who has seen a piece can forge another of that
-//! whole. That loses its bundles, which their links retransmit, and nothing else.
+//! Each of those datagrams is sealed for the relay, so that no forged piece can spoil a whole. Format 7 sends them with no seal.
+//! The relay puts such pieces together apart from the sealed ones, which they can neither change nor crowd out.
 //!
 //! # Invariants
 //!
@@ -24,15 +24,17 @@ use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
 use ferry_protocol::{Datagrams, Found, Reassembly, Relay};
-use ferry_wire::Time;
 use ferry_wire::datagram::{HEADER_BYTES, Malformed, Piece};
+use ferry_wire::{Peer, Time};
 
 pub use self::mailbox::Mailboxes;
 use super::reading::Budget;
-use crate::seal;
+use crate::seal::{self, Rejection, Seal};
 
 /// The first byte of a joined datagram. That of a sealed one is the version of the encoding.
 const JOINED: u8 = 0xFF;
+/// The [version](Seal::with_version) of the seals on joined datagrams.
+pub(super) const SEALED_PIECE: u8 = 0xFE;
 const NUMBER_BYTES: usize = size_of::<u32>();
 const PART_HEADER_BYTES: usize = 3;
 /// No part is added to a whole beyond this, since one lost piece loses all of it.
@@ -45,6 +47,7 @@ const BATCH: usize = 32;
 pub(super) struct Joiner {
     parts: Vec<Part>,
     whole: Vec<u8>,
+    piece: Vec<u8>,
     joined: Datagrams<SocketAddr>,
 }
 
@@ -63,7 +66,11 @@ impl Joiner {
     }
 
     /// The datagrams that carry all that has been added. `payload` gives the one at a position.
-    pub fn join<'a>(&mut self, payload: impl Fn(usize) -> &'a [u8]) -> &Datagrams<SocketAddr> {
+    pub fn join<'a>(
+        &mut self,
+        pieces: &mut Seal,
+        payload: impl Fn(usize) -> &'a [u8],
+    ) -> &Datagrams<SocketAddr> {
         self.joined.clear();
         self.parts.sort_unstable_by_key(|part| (part.relay, part.position));
         let part_bytes = |part: &Part| PART_HEADER_BYTES + seal::OVERHEAD + payload(part.position).len();
@@ -79,12 +86,25 @@ impl Joiner {
             let number: [u8; NUMBER_BYTES] = rand::random();
             // `Piece::all` leaves room for a payload's header, which these lack, as they do a seal.
             let room = relay.payload_bytes + seal::OVERHEAD + HEADER_BYTES - 1 - NUMBER_BYTES;
-            for piece in Piece::all(self.whole.len(), room) {
-                self.joined.push(relay.address, |out| {
+            let sealed_for = relay.sealed_for.filter(|_| Piece::all(self.whole.len(), room).len() > 1);
+            for piece in Piece::all(self.whole.len(), room - sealed_for.map_or(0, |_| seal::OVERHEAD)) {
+                let write = |out: &mut Vec<u8>| {
                     out.push(JOINED);
                     out.extend(number);
                     piece.write_share(&self.whole, out);
-                });
+                };
+                let Some(to) = sealed_for else {
+                    self.joined.push(relay.address, write);
+                    continue;
+                };
+                self.piece.clear();
+                write(&mut self.piece);
+                if let Some(header) = pieces.seal(to.into(), &self.piece) {
+                    self.joined.push(relay.address, |out| {
+                        out.extend(header);
+                        out.extend_from_slice(&self.piece);
+                    });
+                }
             }
             self.whole.clear();
         }
@@ -100,7 +120,8 @@ impl Joiner {
 pub(super) struct Splitter {
     thread: u8,
     mailboxes: Mailboxes,
-    reassembly: Reassembly<SocketAddr>,
+    reassembly: Reassembly<Peer>,
+    unsealed: Reassembly<SocketAddr>,
     /// The parts that have yet to be posted, for each thread.
     unposted: Vec<Vec<u8>>,
     /// What has been taken from this worker's own mailbox, and how much of that has been read.
@@ -114,12 +135,12 @@ pub(super) struct Splitter {
 impl Splitter {
     pub fn new(thread: u8, mailboxes: Mailboxes) -> Self {
         let unposted = vec![Vec::new(); mailboxes.threads()];
-        let (reassembly, taken) = Default::default();
-        Self { thread, mailboxes, reassembly, unposted, taken, read_bytes: 0, relayed: 0, drops: 0 }
+        let (reassembly, unsealed, taken) = Default::default();
+        Self { thread, mailboxes, reassembly, unsealed, unposted, taken, read_bytes: 0, relayed: 0, drops: 0 }
     }
 
     pub fn is_joined(datagram: &[u8]) -> bool {
-        datagram.first() == Some(&JOINED)
+        matches!(datagram, [JOINED | SEALED_PIECE, ..])
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {
@@ -130,6 +151,22 @@ impl Splitter {
     pub fn split(
         &mut self,
         now: Time,
+        pieces: &mut Seal,
+        from: SocketAddr,
+        datagram: &mut [u8],
+        handle: impl FnMut(&mut [u8]),
+    ) -> Result<(), Rejection> {
+        let (sender, datagram) = match datagram {
+            [SEALED_PIECE, ..] => pieces.open(datagram).map(|(sender, piece)| (Some(sender), piece))?,
+            _ => (None, datagram),
+        };
+        self.take_apart(now, sender, from, datagram, handle).map_err(|_| Rejection::Malformed)
+    }
+
+    fn take_apart(
+        &mut self,
+        now: Time,
+        sender: Option<Peer>,
         from: SocketAddr,
         datagram: &mut [u8],
         mut handle: impl FnMut(&mut [u8]),
@@ -140,7 +177,11 @@ impl Splitter {
         let (start, mut reassembled) = (body.len() - share.len(), Vec::new());
         if piece.count > 1 {
             let number = u32::from_le_bytes(*number).into();
-            reassembled = self.reassembly.add(now, from, number, body)?.unwrap_or_default();
+            let whole = match sender {
+                Some(sender) => self.reassembly.add(now, sender, number, body),
+                None => self.unsealed.add(now, from, number, body),
+            };
+            reassembled = whole?.unwrap_or_default();
         }
         let mut whole = if piece.count > 1 { &mut reassembled[..] } else { &mut body[start..] };
         while !whole.is_empty() {
@@ -159,6 +200,7 @@ impl Splitter {
     /// Gives the other workers their parts.
     pub fn post(&mut self, now: Time) {
         self.reassembly.expire(now);
+        self.unsealed.expire(now);
         for (thread, parts) in (0..).zip(&mut self.unposted).filter(|(_, parts)| !parts.is_empty()) {
             if !self.mailboxes.post(thread, parts) {
                 let mut dropped = &mut parts[..];

@@ -1,11 +1,21 @@
 use std::time::Duration;
 
+use ferry_wire::{Identity, Incarnation, NodeId, Owner, SwitchId, WorkerId};
 use rand::prelude::*;
 
 use super::*;
+use crate::keys::FabricSecrets;
 use crate::sys;
 
 const THREADS: u8 = 4;
+const SWITCH: Peer = Peer { node: NodeId::Switch(SwitchId(0)), incarnation: Incarnation(1) };
+const RELAY: Owner = Owner { worker: WorkerId(0), incarnation: Incarnation(2) };
+
+fn seal_of(me: Peer) -> Seal {
+    let mut seal = Seal::new(&FabricSecrets::first("secret"), me.node, 1).with_version(SEALED_PIECE);
+    seal.begin_life(Identity::at_founding(7), me.incarnation);
+    seal
+}
 
 fn address(port: u16) -> SocketAddr {
     ([192, 0, 2, 1], port).into()
@@ -13,13 +23,21 @@ fn address(port: u16) -> SocketAddr {
 
 /// Joins these sealed datagrams, each for its thread, for a path with this MTU.
 fn join(sealed: &[(u8, Vec<u8>)], mtu: u16) -> Vec<Vec<u8>> {
+    join_for(Some(RELAY), sealed, mtu)
+}
+
+fn join_for(sealed_for: Option<Owner>, sealed: &[(u8, Vec<u8>)], mtu: u16) -> Vec<Vec<u8>> {
     let (mut joiner, payload_bytes) =
         (Joiner::default(), ferry_wire::datagram::payload_bytes(mtu, address(1)));
     for (position, &(thread, ref bytes)) in sealed.iter().enumerate() {
-        let relay = Relay { address: address(1), payload_bytes };
+        let relay = Relay { address: address(1), payload_bytes, sealed_for };
         joiner.add(Part { relay, position, thread, header: *bytes.first_chunk().unwrap() });
     }
-    joiner.join(|at| &sealed[at].1[seal::OVERHEAD..]).iter().map(|(_, bytes)| bytes.to_vec()).collect()
+    joiner
+        .join(&mut seal_of(SWITCH), |at| &sealed[at].1[seal::OVERHEAD..])
+        .iter()
+        .map(|(_, bytes)| bytes.to_vec())
+        .collect()
 }
 
 fn instance() -> Vec<Splitter> {
@@ -35,7 +53,11 @@ fn is_readable(worker: &Splitter) -> bool {
 fn deliver(workers: &mut [Splitter], datagrams: Vec<Vec<u8>>) -> Vec<(u8, Vec<u8>)> {
     let mut got = Vec::new();
     for mut datagram in datagrams {
-        workers[0].split(Time::ZERO, address(2), &mut datagram, |it| got.push((0, it.to_vec()))).unwrap();
+        workers[0]
+            .split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut datagram, |it| {
+                got.push((0, it.to_vec()))
+            })
+            .unwrap();
     }
     workers[0].post(Time::ZERO);
     for (thread, worker) in (0..).zip(workers) {
@@ -51,7 +73,7 @@ fn the_bundles_for_four_workers_take_one_datagram_or_one_run_of_equal_ones() {
     let sealed =
         Vec::from_iter((0..THREADS).map(|thread| (thread, vec![thread; 900 + 100 * usize::from(thread)])));
     let sizes = |mtu| Vec::from_iter(join(&sealed, mtu).iter().map(Vec::len));
-    assert_eq!((sizes(9000), sizes(1500)), (vec![4221], vec![1413; 3]));
+    assert_eq!((sizes(9000), sizes(1500)), (vec![4221], vec![1413 + seal::OVERHEAD; 3]));
 }
 
 #[test]
@@ -84,10 +106,17 @@ fn a_datagram_that_is_cut_short_or_names_no_thread_is_an_error() {
     let worker = &mut instance()[0];
     let mut whole = join(&[(1, vec![7; 60])], 1500).remove(0);
     for bytes in 0..whole.len() {
-        assert!(worker.split(Time::ZERO, address(2), &mut whole[..bytes], |_| panic!()).is_err());
+        assert!(
+            worker
+                .split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut whole[..bytes], |_| panic!())
+                .is_err()
+        );
     }
     let mut astray = join(&[(THREADS, vec![7; 60])], 1500).remove(0);
-    assert_eq!(worker.split(Time::ZERO, address(2), &mut astray, |_| panic!()), Err(Malformed::OutOfRange));
+    assert_eq!(
+        worker.split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut astray, |_| panic!()),
+        Err(Rejection::Malformed)
+    );
 }
 
 #[test]
@@ -95,7 +124,9 @@ fn a_worker_that_stands_still_fills_only_its_own_mailbox() {
     let mut workers = instance();
     let mut datagram = join(&[(1, vec![7; 60_000])], u16::MAX).remove(0);
     for _ in 0..600 {
-        workers[0].split(Time::ZERO, address(2), &mut datagram, |_| panic!()).unwrap();
+        workers[0]
+            .split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut datagram, |_| panic!())
+            .unwrap();
         workers[0].post(Time::ZERO);
     }
     let got = deliver(&mut workers, join(&[(2, vec![8; 60])], 1500));
@@ -115,13 +146,27 @@ fn a_forged_piece_changes_nothing() {
     );
 }
 
-// Known issue: journal/bugs/unauthenticated-envelope.md
 #[test]
-#[should_panic(expected = "a forged piece spoilt the switch's datagram")]
 fn nor_does_one_whose_forger_has_seen_the_first() {
+    let (sealed, mut workers, mut got) = (vec![(0, vec![7; 2000])], instance(), Vec::new());
+    let ([first, last], mut seal) = (join(&sealed, 1500).try_into().unwrap(), seal_of(RELAY.into()));
+    let mut give = |mut it: Vec<u8>| {
+        workers[0].split(Time::ZERO, &mut seal, address(2), &mut it, |own| got.push((0, own.to_vec())))
+    };
+    let mut changed = first.clone();
+    *changed.last_mut().unwrap() = 0;
+    give(first.clone()).unwrap();
+    assert_eq!([first, changed.clone()].map(&mut give), [Err(Rejection::Replayed), Err(Rejection::BadTag)]);
+    give(changed.split_off(seal::OVERHEAD)).unwrap();
+    (0..200).for_each(|_| give(join_for(None, &[(0, vec![0; 60_000])], 1500).remove(0)).unwrap());
+    give(last).unwrap();
+    assert!(got == sealed, "a forged piece spoilt the switch's datagram");
+}
+
+#[test]
+fn the_pieces_of_format_7_have_no_seal_and_are_still_taken() {
     let sealed = vec![(1, vec![7; 2000])];
-    let mut pieces = join(&sealed, 1500);
-    pieces.insert(1, pieces[0].clone());
-    *pieces[1].last_mut().unwrap() = 0;
-    assert!(deliver(&mut instance(), pieces) == sealed, "a forged piece spoilt the switch's datagram");
+    let pieces = join_for(None, &sealed, 1500);
+    assert!(pieces.iter().all(|piece| (piece[0], piece.len() / 2) == (JOINED, 505)));
+    assert!(deliver(&mut instance(), pieces) == sealed);
 }
