@@ -72,7 +72,7 @@ impl Client {
     pub fn new(addresses: &[SocketAddr], keys: &Path, token: String) -> anyhow::Result<Self> {
         ensure!(!addresses.is_empty(), "api: give the address of at least one coordinator's API");
         ensure!(token.bytes().all(|byte| byte.is_ascii_graphic()), "token: give it as its file has it");
-        let endpoints = addresses.iter().map(|&address| Endpoint::new(address, keys));
+        let endpoints = addresses.iter().map(|&address| Endpoint::new(address, keys, Some(&token)));
         Ok(Self {
             endpoints: endpoints.collect::<anyhow::Result<_>>()?,
             turn: Arc::default(),

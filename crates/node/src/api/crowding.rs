@@ -5,12 +5,17 @@ use std::collections::HashMap;
 use std::net::IpAddr;
 use std::sync::Arc;
 
+use aws_lc_rs::hmac::{self, HMAC_SHA256};
 use parking_lot::Mutex;
+
+use crate::keys::hex;
 
 /// What a connection's latest request showed. A follower passes on both tokens' requests over the same connections.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Operator,
+    /// It has sent no request yet, but its handshake began with the operator's [announcement].
+    Announced,
     /// It has sent no request yet, so it may be an operator's.
     Unknown,
     /// It has sent nothing at all. An operator's first bytes come right behind its connection.
@@ -40,14 +45,24 @@ impl Caller {
     }
 }
 
+/// What a client offers among its protocols (ALPN), so that the first message of its handshake shows which token will follow.
+/// It is sent in the clear, and so grants nothing but a place.
+pub fn announcement(token: &str) -> Vec<u8> {
+    let tag = hmac::sign(&hmac::Key::new(HMAC_SHA256, token.as_bytes()), b"ferry api");
+    format!("ferry/{}", hex(&tag.as_ref()[..4])).into()
+}
+
 /// The position of the one to close, among `callers` that are in order of age. It is of the host that has the most.
 /// Operators are spared for as long as they leave half of the room to those who have yet to show a token.
+/// Among the rest, so are those who have announced the operator's.
 pub fn first_to_go<'a>(callers: impl Iterator<Item = &'a Caller>) -> usize {
     let mut all: Vec<_> =
         callers.enumerate().map(|(position, it)| (it.host, *it.standing.lock(), position)).collect();
-    let is_operator = |&(_, standing, _): &_| standing == Standing::Operator;
-    let has_too_many_operators = all.iter().filter(|it| is_operator(it)).count() * 2 >= all.len();
-    all.retain(|it| is_operator(it) == has_too_many_operators);
+    for spared in [Standing::Operator, Standing::Announced] {
+        let is_spared = |&(_, standing, _): &_| standing == spared;
+        let has_too_many = all.iter().filter(|it| is_spared(it)).count() * 2 >= all.len();
+        all.retain(|it| is_spared(it) == has_too_many);
+    }
     let mut counts = HashMap::<_, usize>::new();
     all.iter().for_each(|&(host, ..)| *counts.entry(host).or_default() += 1);
     let first = all

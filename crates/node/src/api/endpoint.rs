@@ -10,9 +10,12 @@ use axum::http::HeaderMap;
 use axum::http::header::AUTHORIZATION;
 use parking_lot::Mutex;
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Certificate, Method, RequestBuilder};
+use reqwest::{Method, RequestBuilder};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, RootCertStore};
 use serde::de::DeserializeOwned;
 
+use super::crowding::announcement;
 use super::server::READ_TIMEOUT;
 use crate::keys::{self, Keys, Role};
 use crate::streams::Target;
@@ -23,33 +26,40 @@ const COORDINATOR_TIMEOUT: Duration = Duration::from_secs(1);
 /// Whatever its address, it must show a coordinator's certificate, under the roots as they are at each request.
 pub struct Endpoint {
     pub address: Target,
-    roots: Box<dyn Fn() -> Result<String> + Send + Sync>,
-    /// A client, and the roots that it was made with.
-    http: Mutex<(reqwest::Client, String)>,
+    credentials: Box<dyn Fn() -> Result<Credentials> + Send + Sync>,
+    /// A client, and what it was made with.
+    http: Mutex<(reqwest::Client, Credentials)>,
 }
 
+/// The roots, in PEM, and the [announcement] of a token.
+type Credentials = (String, Option<Vec<u8>>);
+
 impl Endpoint {
-    /// Trusts the roots in this key directory.
-    pub fn new(address: SocketAddr, keys: &Path) -> Result<Self> {
-        let path = Keys::authority_path(keys);
-        Self::trusting(address.into(), move || keys::read_text(&path))
+    /// Trusts the roots in this key directory, and announces the token that its requests will have.
+    pub fn new(address: SocketAddr, keys: &Path, token: Option<&str>) -> Result<Self> {
+        let (path, announcement) = (Keys::authority_path(keys), token.map(announcement));
+        Self::trusting(address.into(), move || Ok((keys::read_text(&path)?, announcement.clone())))
     }
 
-    pub fn trusting(
+    pub(super) fn trusting(
         address: Target,
-        roots: impl Fn() -> Result<String> + Send + Sync + 'static,
+        credentials: impl Fn() -> Result<Credentials> + Send + Sync + 'static,
     ) -> Result<Self> {
-        let pem = roots()?;
-        Ok(Self { http: Mutex::new((client(&address, &pem)?, pem)), address, roots: Box::new(roots) })
+        let first = credentials()?;
+        Ok(Self {
+            http: Mutex::new((client(&address, &first)?, first)),
+            address,
+            credentials: Box::new(credentials),
+        })
     }
 
     pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
         let mut http = self.http.lock();
-        if let Ok(roots) = (self.roots)()
-            && roots != http.1
-            && let Ok(client) = client(&self.address, &roots)
+        if let Ok(credentials) = (self.credentials)()
+            && credentials != http.1
+            && let Ok(client) = client(&self.address, &credentials)
         {
-            *http = (client, roots);
+            *http = (client, credentials);
         }
         http.0.request(
             method,
@@ -65,10 +75,20 @@ impl Resolve for Target {
     }
 }
 
-fn client(address: &Target, roots: &str) -> Result<reqwest::Client> {
-    let roots = keys::parse_certificates(roots).context("ca.pem")?;
+fn client(address: &Target, (roots, announcement): &Credentials) -> Result<reqwest::Client> {
+    let mut store = RootCertStore::empty();
+    keys::parse_certificates(roots)
+        .context("ca.pem")?
+        .into_iter()
+        .try_for_each(|root| store.add(root))
+        .context("ca.pem")?;
+    let mut tls = ClientConfig::builder_with_provider(keys::provider())
+        .with_protocol_versions(&[&TLS13])?
+        .with_root_certificates(store)
+        .with_no_client_auth();
+    tls.alpn_protocols = [b"http/1.1".into()].into_iter().chain(announcement.clone()).collect();
     Ok(reqwest::Client::builder()
-        .tls_certs_only(roots.iter().map(|root| Certificate::from_der(root)).collect::<Result<Vec<_>, _>>()?)
+        .tls_backend_preconfigured(tls)
         .dns_resolver(Arc::new(address.clone()))
         .no_proxy()
         .connect_timeout(Duration::from_secs(1))

@@ -46,7 +46,7 @@ impl Pair {
 
     /// To the leader, always with the same key.
     fn send(&self, method: Method, path: &str, body: Value) -> Value {
-        let request = Endpoint::new(self.1[1], self.0.path()).unwrap().request(method, path);
+        let request = Endpoint::new(self.1[1], self.0.path(), None).unwrap().request(method, path);
         let request = request.bearer_auth(self.token()).header(IDEMPOTENCY_KEY, "key").json(&body);
         let runtime = crate::one_thread_runtime().unwrap();
         runtime.block_on(async { request.send().await.unwrap().json().await.unwrap() })

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::mem::MaybeUninit;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,18 +17,19 @@ use ferry_wire::api::{Request, Response};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Mutex, oneshot};
-use tokio::task::JoinHandle;
+use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
+use tokio_rustls::LazyConfigAcceptor;
 
-use super::crowding::{Caller, Standing, first_to_go};
+use super::crowding::{Caller, Standing, announcement, first_to_go};
 use super::failure::Failure;
 use super::looking::Coordinators;
 use super::{Endpoint, KeySources, auth, page, relay, routes};
-use crate::keys::{Keys, Token};
+use crate::keys::{KeySet, Keys, Token};
 use crate::log::Trouble;
 use crate::streams::Target;
 
@@ -91,7 +93,10 @@ impl Server {
         let coordinators: Arc<[Target]> = coordinators.iter().cloned().map(Into::into).collect();
         let endpoints = coordinators.iter().cloned().map(|address| {
             let keys = keys.clone();
-            Endpoint::trusting(address, move || Ok(keys.current().log.roots.clone()))
+            Endpoint::trusting(address, move || {
+                let keys = keys.current();
+                Ok((keys.log.roots.clone(), announcements(&keys).last()))
+            })
         });
         let endpoints: Arc<[_]> = endpoints.collect::<Result<_>>()?;
         let asker = Asker {
@@ -148,14 +153,24 @@ impl Server {
                 connections.remove(position).inspect(|(connection, _)| connection.abort());
             }
             let caller = Caller::new(peer.ip());
-            let talk =
-                converse(stream, self.keys.current().api.clone().into(), self.router.clone(), caller.clone());
+            // The runtime would learn of its first bytes only after the next newcomer had taken its place.
+            if SockRef::from(&stream).peek(&mut [MaybeUninit::uninit()]).is_ok() {
+                caller.note(Standing::Unknown);
+            }
+            let talk = converse(stream, self.keys.current(), self.router.clone(), caller.clone());
             connections.push_back((tokio::spawn(talk), caller));
+            // However fast newcomers arrive, what each has sent is read before its place is at stake.
+            yield_now().await;
         }
     }
 }
 
-async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router, caller: Caller) -> Result<()> {
+/// Of the operator's tokens, with the one in use last.
+fn announcements(keys: &KeySet) -> impl Iterator<Item = Vec<u8>> {
+    keys.tokens.iter().filter(|(kind, _)| *kind == Token::Operator).map(|(_, token)| announcement(token))
+}
+
+async fn converse(stream: TcpStream, keys: Arc<KeySet>, router: Router, caller: Caller) -> Result<()> {
     stream.set_nodelay(true)?;
     timeout(READ_TIMEOUT, stream.peek(&mut [0])).await??;
     caller.note(Standing::Unknown);
@@ -163,7 +178,17 @@ async fn converse(stream: TcpStream, tls: TlsAcceptor, router: Router, caller: C
         caller.note(Standing::Other);
         return speak_http(stream, router.layer(from_fn(page::allow_only_the_page))).await;
     }
-    speak_http(timeout(READ_TIMEOUT, tls.accept(stream)).await??, router.layer(Extension(caller))).await
+    let handshake = async {
+        let begun = LazyConfigAcceptor::new(Default::default(), stream).await?;
+        let is_offered =
+            |ours: Vec<u8>| begun.client_hello().alpn().into_iter().flatten().any(|it| it == ours);
+        if announcements(&keys).any(is_offered) {
+            caller.note(Standing::Announced);
+        }
+        begun.into_stream(keys.api.clone()).await
+    };
+    let stream = timeout(READ_TIMEOUT, handshake).await??;
+    speak_http(stream, router.layer(Extension(caller))).await
 }
 
 async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> Result<()> {

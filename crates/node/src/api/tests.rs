@@ -63,7 +63,7 @@ impl Rig {
     }
 
     fn send(&self, method: Method, path: &str, token: &str, body: &'static str) -> (u16, serde_json::Value) {
-        let request = Endpoint::new(self.addresses[0], self.keys.path()).unwrap().request(method, path);
+        let request = Endpoint::new(self.addresses[0], self.keys.path(), None).unwrap().request(method, path);
         let request = request.bearer_auth(token).header("content-type", "application/json").body(body);
         crate::one_thread_runtime().unwrap().block_on(async {
             let response = request.send().await.unwrap();
@@ -267,7 +267,8 @@ impl SlowLeader {
 
     /// Sends a request once. Returns its first question, and the thread that learns whether it was answered.
     fn post(&self, token: Token, path: &str, body: &'static str) -> (Question, JoinHandle<bool>) {
-        let request = Endpoint::new(self.address, self.keys.path()).unwrap().request(Method::POST, path);
+        let request =
+            Endpoint::new(self.address, self.keys.path(), None).unwrap().request(Method::POST, path);
         let request = request.bearer_auth(token.load(self.keys.path()).unwrap());
         let request = request.header("content-type", "application/json").body(body);
         let send = || crate::one_thread_runtime().unwrap().block_on(async { request.send().await.is_ok() });
@@ -315,7 +316,7 @@ fn silent_flood(from: [u8; 4], to: SocketAddr) -> Vec<TcpStream> {
 fn an_operator_is_answered_after(crowd: impl FnOnce(SocketAddr) -> Vec<TcpStream>) -> bool {
     let rig = Rig::new(no_history);
     let relay = TcpListener::bind("127.0.0.1:0").unwrap();
-    let endpoint = Endpoint::new(relay.local_addr().unwrap(), rig.keys.path()).unwrap();
+    let endpoint = Endpoint::new(relay.local_addr().unwrap(), rig.keys.path(), None).unwrap();
     let request = endpoint.request(Method::GET, "/v1/history").bearer_auth(rig.token(Token::Operator));
     let send = async { request.send().await.is_ok_and(|response| response.status().is_success()) };
 
@@ -354,6 +355,33 @@ fn nor_does_a_silent_flood_from_the_operators_own_address() {
 fn nor_does_a_flood_of_them() {
     let is_answered = an_operator_is_answered_though_its_handshake_is_overtaken_by(server::MAX_CONNECTIONS);
     assert!(is_answered, "the operator's connection was closed before its token was read");
+}
+
+/// A relay holds back the server's answer to the command's first message, while the others each send one byte.
+#[test]
+fn nor_does_a_flood_of_unfinished_handshakes_close_a_commands() {
+    let rig = Rig::new(no_history);
+    let (relay, to) = (TcpListener::bind("127.0.0.1:0").unwrap(), rig.addresses[0]);
+    let token = rig.token(Token::Operator);
+    let client = Client::new(&[relay.local_addr().unwrap()], rig.keys.path(), token).unwrap();
+    std::thread::spawn(move || client.with_timeout(Duration::from_secs(1)).history());
+    let (mut near, mut far) = (relay.accept().unwrap().0, TcpStream::connect(to).unwrap());
+    let mut onward = far.try_clone().unwrap();
+    std::thread::spawn(move || std::io::copy(&mut near, &mut onward));
+    far.peek(&mut [0]).unwrap();
+
+    let begin = |number| {
+        // This keeps the listener's queue from overflowing.
+        if number % 64 == 0 {
+            newcomer(to);
+        }
+        let mut stream = TcpStream::connect(to).unwrap();
+        stream.write_all(&[0x16]).map(|()| stream).unwrap()
+    };
+    let _crowd = Vec::from_iter((0..=server::MAX_CONNECTIONS + 64).map(begin));
+    far.set_read_timeout(Some(Duration::from_millis(200))).unwrap();
+    let rest = std::io::Read::read_to_end(&mut far, &mut Vec::new()).map_err(|error| error.kind());
+    assert_eq!(rest, Err(std::io::ErrorKind::WouldBlock), "it was closed before its token was read");
 }
 
 #[test]
