@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D78", "N94"]
-harm = "outage"
-summary = "A restore into an etcd with a small request limit can wait until that limit is raised."
-when = "So many tenants have lost routes since the backup that their changes together pass etcd's limit for one request, which is 1.5 MiB by default."
-effect = "The leader repeats the write, and the restored tier serves nothing."
-remedy = "Raise etcd's `--max-request-bytes`."
+status = "mended"
 +++
 
 # restore-cuts-too-large: a restore waits for ever if the routes that it cuts do not fit in one write
@@ -18,7 +11,13 @@ A review of the fix for [own-etcd-restore](own-etcd-restore.md) found that this 
 After a refusal the leader shortens the comparison's lists, but all the tenants whose routes it cuts stay in one write.
 
 ## Fix
-None has been tried. The cuts would have to be logged in several writes, with no slot dealt out before the last.
+The leader cuts a refused comparison in two, as often as it takes, and writes the parts in turn before it decides anything else. The list of differences goes first, and the record that the comparison is done goes last.
+So a leader that takes over between two parts compares again. A list is shortened only if it is too large by itself.
+
+One tenant's settings are never divided. They were a single write when the operator set them, and the whole backup was one when it was restored.
+
+## Cost
+A few more writes, and only after a refusal.
 
 ## Tests
-- Expected to fail: `a_restore_ends_though_the_routes_that_it_cuts_are_too_large_for_one_write` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `a_restore_ends_though_the_routes_that_it_cuts_are_too_large_for_one_write` in `crates/protocol/tests/rules/restores/comparisons.rs`

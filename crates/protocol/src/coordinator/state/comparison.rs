@@ -164,7 +164,23 @@ impl ClusterState {
     }
 }
 
-/// Makes a comparison smaller, after the log has refused it as too large. No slot is dealt out until it is written.
+/// Cuts in two a comparison that the log has refused as too large, and returns the second part. None if it cannot be cut.
+///
+/// The list of differences comes first, and the record that the comparison is done comes last. So a leader that takes over
+/// between two parts compares again, and nothing is withheld in silence.
+pub(in crate::coordinator) fn split(records: &mut Vec<Record>) -> Option<Vec<Record>> {
+    records.sort_by_key(|record| !matches!(record, Record::Revised(_)));
+    match &mut records[..] {
+        [Record::Tenants(changes)] if changes.len() > 1 => {
+            let middle = changes.keys().nth(changes.len() / 2)?.clone();
+            Some(vec![Record::Tenants(changes.split_off(&middle))])
+        }
+        [] | [_] => None,
+        _ => Some(records.split_off(1)),
+    }
+}
+
+/// Makes a part of a comparison smaller that is too large by itself. No slot is dealt out until it is written.
 ///
 /// All that it withholds stays withheld. What goes is half of the list of differences, or part of what the table would remember
 /// of the survivor's, whichever is larger.

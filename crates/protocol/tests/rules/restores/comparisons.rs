@@ -373,9 +373,7 @@ fn a_comparison_that_is_too_large_for_the_log_is_shortened_and_still_withholds()
     assert!(holder(restored, 50, "10.1.0.5").is_none() && told(restored).starts_with("withheld from acme"));
 }
 
-// Known issue: journal/bugs/restore-cuts-too-large.md
 #[test]
-#[should_panic(expected = "the restore still waits")]
 fn a_restore_ends_though_the_routes_that_it_cuts_are_too_large_for_one_write() {
     let mut lost = founded("");
     // Each tenant fits in a write of its own.
