@@ -1,11 +1,11 @@
 +++
 status = "open"
-severity = "medium"
+severity = "low"
 breaks = ["D75"]
 harm = "lost data"
-summary = "On an operator's own etcd, a member that starts on an old disk can lose confirmed changes."
-when = "A member of an operator's own etcd starts on an old copy of its disk, and makes a quorum with one that lags."
-effect = "Confirmed changes are gone from the log. Traffic goes on, but nothing moves or fails over until a restore, which ends every connection."
+summary = "On an operator's own etcd, a member on an old disk can lose confirmed changes that no running coordinator puts back."
+when = "A member of an operator's own etcd starts on an old copy of its disk, and makes a quorum with one that lags. Every coordinator that has read the lost changes has restarted too, or is cut off from etcd until another has logged something. Or the tier still has format 7."
+effect = "Confirmed changes are gone from the log. Traffic goes on. If a node had acted on them, nothing moves or fails over until a restore, which ends every connection. If not, as with the drain of a spare, no problem is shown."
 remedy = "Use `ferry log-member`. With your own etcd, never put back a disk: remove the member and add it again. After the restore, `ferry history` lists the lost changes of configuration."
 +++
 
@@ -13,33 +13,50 @@ remedy = "Use `ferry log-member`. With your own etcd, never put back a disk: rem
 
 ## How it showed
 
-A reading of the manual found it, and the test below shows it on three unmodified members.
+A reading of the manual found it, and the tests below show it on three unmodified members.
 
 ## Cause
 
 Members A and C confirm a write that B misses. A returns on a disk from before the write, while C is down. A and B elect a leader, and the write is gone.
 
-## What no client can prevent
+## Fix
 
-Take a second run, in which that write was never made. A and B hold the same bytes in both runs, and give the same answers to every request. So nothing that is
-stored in etcd tells the runs apart, and a client has no say in an election. To confirm a write only once all three members have it would prevent the loss,
+It is mended for as long as a coordinator that has read the lost writes is running.
+
+- The log's head has a digest of all its batches, so a reader can tell whether a log is an earlier state of the one that it knows.
+- If it is, the coordinator writes its whole state back as a snapshot, in one write. The new head has a term that nobody has led, so no pending write can land on it.
+  The election that must follow takes 0.7 s, in which a coordinator that has read further puts back the rest. The log is then in a state that it really had, so this is no worse than a shorter rewind.
+- If the log has gone another way, nothing is overwritten. The coordinator logs an error, forgets its state and reads the log afresh. It used to apply the other history's later batches to its own.
+
+Otherwise [the witnesses](../../docs/design/witnesses.md) keep the log from acting, so no slot gets two owners. The restore that follows
+[compares the log's configuration with the nodes'](../decisions/restore-comparison.md), and lists each lost change.
+
+## Why no client of etcd could do better
+
+Let every coordinator that read the write be restarted, or out of reach. Take a second run, in which the write was never made. A and B hold the same bytes in both runs, and so does every coordinator that can reach them.
+A client has no say in etcd's election. So nothing that is stored in etcd tells the runs apart, or says what the write was. To confirm a write only once all three members have it would prevent the loss,
 but then nothing could fail over while one member is down.
 
-## What Ferry does
+The write would have to be on a majority of some other disks as well. That is a second replicated log, and `ferry log-member` is the way to have one that checks its disks.
 
-[The witnesses](../../docs/design/witnesses.md) keep such a log from acting, so no slot gets two owners. The restore that follows now
-[compares the log's configuration with the nodes'](../decisions/restore-comparison.md). It gives nobody what has changed hands, and lists each lost change.
+The witnesses could be made to notice the loss of a command that changed no table, too. That was rejected: they store only a hash, so it would bring nothing back, and the lost drain of a spare would then cost a restore and every connection.
+
+## Cost
+
+Up to 16 bytes in each head, and half a megabyte in each coordinator. The snapshot must fit in one request to etcd, or nothing is put back until the limit is raised.
 
 ## An attempt that was undone
 
-In 15d87ea7 each coordinator kept the batches that it had seen. If it found the log at an earlier head, of a term that it knew, it wrote the missing ones again. That passed the test below, and independent tests then broke it twice:
+In 15d87ea7 each coordinator kept the batches that it had seen. If it found the log at an earlier head, of a term that it knew, it wrote the missing ones again. That passed its own tests, and independent tests then broke it twice:
 
 - **It spliced two histories.** A deposed leader put the head back to just what its pending write expected, and that write landed. Another coordinator took the new head for an ancestor, and wrote its later batches on top.
   The log and every later backup then lacked a confirmed change, in silence, which is worse than this bug.
-- **One restarted coordinator was enough.** If it reached etcd first and the lost writes had changed no table, it led, and a confirmed drain was gone with no problem shown. That also happens without the attempt, and is still open.
-
-Another attempt must compare the log's batches with its own, and not only the term, and must drop a pending write once it has put anything back.
+- **One restarted coordinator was enough.** If it reached etcd first and the lost writes had changed no table, it led, and a confirmed drain was gone with no problem shown.
 
 ## Tests
 
-- `a_confirmed_write_outlives_one_old_disk` in `crates/ferry/tests/log/stock.rs`, expected to fail
+- `a_coordinator_puts_back_a_confirmed_change_that_etcd_has_lost` in `crates/ferry/tests/log/stock.rs`
+- `the_coordinator_that_has_read_furthest_has_the_last_word` in `crates/protocol/tests/rules/repairs.rs`
+- `a_lost_change_is_put_back_though_a_restarted_coordinator_already_leads` in `crates/protocol/tests/rules/repairs.rs`
+- `a_log_that_has_gone_another_way_is_neither_overwritten_nor_spliced` in `crates/protocol/tests/rules/repairs.rs`
+- `so_does_one_that_has_restarted_since` in `crates/ferry/tests/log/stock.rs`, expected to fail

@@ -355,6 +355,10 @@ pub struct Head {
     /// The leader misses most instances. A follower that hears them and the switches takes over. Since format 8.
     #[serde(default, skip_serializing_if = "crate::format::is_default")]
     pub misses_instances: bool,
+    /// The sum of a hash of each batch. It tells a log that was rewound and has gone on from the one that a reader knows.
+    /// Since format 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub digest: Option<u64>,
     /// The active [format](crate::format), once there is a tier. A build that does not speak it reads no further.
     pub format: Option<u8>,
 }
@@ -368,6 +372,7 @@ pub struct Snapshot {
 
 /// A coordinator has one request outstanding, and each gets exactly one [`Reply`].
 #[derive(Clone, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "a coordinator has one at a time")]
 pub enum Request {
     /// Reads, linearizably and at one revision, the head and all that follows batch `after`.
     Read { after: u64 },

@@ -304,34 +304,60 @@ async fn a_cluster_that_tells_only_root_who_leads_serves_all_the_same() {
     assert_eq!(settle(&mut store, append(1, None)).await, Reply::Written);
 }
 
-// Known issue: journal/bugs/own-etcd-rewind.md
-#[tokio::test]
-#[should_panic(expected = "the confirmed write is gone")]
-async fn a_confirmed_write_outlives_one_old_disk() {
+/// Three members, of which two run at a time. The second misses a change, and the first then loses it with its disk.
+/// Gives what `ferry config` prints after that.
+async fn configuration_after_a_rewind(restarts_the_coordinator: bool) -> String {
     let mut cluster = Cluster::start().await;
     let host = cluster.host;
     let peers = [0, 1, 2].map(|n| format!("m{n}=http://{host}:1250{n}")).join(",");
-    let line = |n, disk| {
-        let (clients, peer) = (format!("https://{host}:1240{n}"), format!("http://{host}:1250{n}"));
-        format!(
-            "--name m{n} --data-dir {disk} --listen-client-urls {clients} --advertise-client-urls {clients} \
-             --listen-peer-urls {peer} --initial-advertise-peer-urls {peer} --initial-cluster {peers} \
-             --cert-file server.pem --key-file server.key"
-        )
+    let start = |cluster: &mut Cluster, members: [(u8, &str); 2]| {
+        for (n, disk) in members {
+            let (clients, peer) = (format!("https://{host}:1240{n}"), format!("http://{host}:1250{n}"));
+            let line = format!(
+                "--name m{n} --data-dir {disk} --listen-client-urls {clients} --advertise-client-urls {clients} \
+                 --listen-peer-urls {peer} --initial-advertise-peer-urls {peer} --initial-cluster {peers} \
+                 --cert-file server.pem --key-file server.key"
+            );
+            cluster.spawn("etcd", &line);
+        }
     };
-    let members = Access::to(&[(host, 12400).into()]).members;
-    let mut store = cluster.store("east", Access { members, ..cluster.access("/a/") });
-    let mut ask = async |cluster: &mut Cluster, running: [(u8, &'static str); 2], request| {
-        running.into_iter().for_each(|(n, disk)| drop(cluster.spawn("etcd", &line(n, disk))));
-        let reply = settle(&mut store, request).await;
-        cluster.children.drain(..).for_each(|mut child| drop(child.kill().and_then(|()| child.wait())));
-        reply
+    let stop_last = |cluster: &mut Cluster, count: usize| {
+        let stopped = cluster.children.drain(cluster.children.len() - count..);
+        stopped.for_each(|mut child| drop(child.kill().and_then(|()| child.wait())));
     };
-    ask(&mut cluster, [(0, "a"), (1, "b")], append(1, None)).await;
+    let ask = async |cluster: &Cluster, command: &str| {
+        let line = format!("{command} --api {host}:7001 --keys east");
+        let output = async || cluster.command(FERRY, &line).output().ok().filter(|it| it.status.success());
+        String::from_utf8(eventually(command, output).await.stdout).unwrap()
+    };
+    let coordinator = format!("coordinator --id 0 --coordinators {host}:7000 --log {host}:12400 --keys east");
+    cluster.spawn(FERRY, &coordinator);
+    start(&mut cluster, [(0, "a"), (1, "b")]);
+    ask(&cluster, "init --new").await;
+    stop_last(&mut cluster, 2);
     assert!(cluster.command("cp", "-a a old").status().unwrap().success());
-    assert_eq!(ask(&mut cluster, [(0, "a"), (2, "c")], append(2, None)).await, Reply::Written);
-    let read = ask(&mut cluster, [(0, "old"), (1, "b")], Request::Read { after: 0 }).await;
-    assert!(matches!(read, Reply::Read { head, .. } if head.index == 2), "the confirmed write is gone");
+
+    start(&mut cluster, [(0, "a"), (2, "c")]);
+    fs::write(cluster.file("next.toml"), "mtu = 1444").unwrap();
+    ask(&cluster, "config --set next.toml --force").await;
+    stop_last(&mut cluster, 2 + usize::from(restarts_the_coordinator));
+    if restarts_the_coordinator {
+        cluster.spawn(FERRY, &coordinator);
+    }
+    start(&mut cluster, [(0, "old"), (1, "b")]);
+    ask(&cluster, "config").await
+}
+
+#[tokio::test]
+async fn a_coordinator_puts_back_a_confirmed_change_that_etcd_has_lost() {
+    assert!(configuration_after_a_rewind(false).await.contains("mtu = 1444"));
+}
+
+// Known issue: journal/bugs/own-etcd-rewind.md
+#[tokio::test]
+#[should_panic(expected = "the confirmed change is gone")]
+async fn so_does_one_that_has_restarted_since() {
+    assert!(configuration_after_a_rewind(true).await.contains("mtu = 1444"), "the confirmed change is gone");
 }
 
 /// Each change of 1,000 tenants fits etcd's default limit. Four of them do not, and make a snapshot due that does not either.
