@@ -25,7 +25,7 @@ use crate::{Context, Lookup, Policy};
 const STREAM: [u8; 2] = [10, 11];
 /// In place of those, for a lookup whose identifiers are all noted.
 const LOOKUP: [u8; 2] = [0x8A, 0x8B];
-/// The pair has served more than one VIP, so none may take all its packets.
+/// The pair has served more than one VIP, or may serve more than one tenant, so no flow may take all its packets.
 const SHARED: [u8; 2] = [0x8C, 0x8D];
 
 /// A backend, and a client as that sees it.
@@ -88,7 +88,11 @@ impl Slot {
                 self.ports.streams.insert(digest, until);
             }
         }
-        pair.digests(STREAM).into_iter().for_each(|digest| self.ports.streams.insert(digest, until));
+        // The NAT never sees a stream that is refused here, and may give its port to another tenant of the same VIP.
+        let shared = policy.is_in_pool(pair.client.ip()).then(|| pair.digests(SHARED));
+        for digest in pair.digests(STREAM).into_iter().chain(shared.into_iter().flatten()) {
+            self.ports.streams.insert(digest, until);
+        }
     }
 
     /// Whether a new flow's backend may still send to its client for another VIP. A flow that gives its query's identifier
