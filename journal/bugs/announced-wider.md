@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["N5", "N12", "D105"]
-harm = "wrong answer"
-summary = "While a change waits for the switches, a new wider route can let a range's old holder pass as the default tenant."
-when = "One change gives a named tenant's range, which lies within another's, to a route in `edge.routes`, and adds a wider route through the old holder's next hop. The old holder still sends. It takes no fault."
-effect = "The old holder's hosts open flows as the default tenant, and the answers go to the range's new holder."
-remedy = "Add the wider route first, in a change of its own."
+status = "mended"
 +++
 
 # announced-wider: a wider route that is only announced admits a range's old holder
@@ -18,7 +11,13 @@ In an independent test, acme had a /24 within bolt's /16. One file gave the /24 
 `fit_around` puts the /24 in force at once, and the announced /8 already lets its next hop speak for those hosts. `RemovedRoutes::new` learns the next hops of wider routes from `edge.routes` alone, so it does not refuse them.
 
 ## Fix
-None has been tried. It should take the announced routes into account too.
+The check listed the senders to refuse, and so missed each new way of being admitted. It now lists the senders that pass: the next hops of the host's own route, those announced for that route or a narrower one, and the peers that the operator has listed.
+
+The same check passed every frame if the two holders had the same MAC address. Such a frame now goes by its sender, as an edge bundle does.
+
+## Cost
+A packet that is refused is steered once, to name the reason.
 
 ## Tests
-- `a_wider_route_that_is_only_announced_does_not_admit_a_ranges_old_holder` in `crates/protocol/tests/rules/first_steps.rs`, expected to fail
+- `a_wider_route_that_is_only_announced_does_not_admit_a_ranges_old_holder` in `crates/protocol/tests/rules/first_steps.rs`
+- `a_wider_route_does_not_admit_a_last_holder_that_has_the_same_mac_as_the_next` in `crates/protocol/tests/rules/hand_overs.rs`

@@ -14,7 +14,7 @@ The fix of [bundled-old-holder](bundled-old-holder.md) kept one flag, and did no
 The table keeps an entry for each next hop of a removed route, and a switch looks a bundle up by its sender.
 
 ## Cost
-A route with several next hops takes as many of the 4,096 entries. Bundles from a peer that was no next hop of the route are not checked.
+A route with several next hops takes as many of the 4,096 entries. Bundles from its other peers went unchecked until [peer-bundles-old-holder](peer-bundles-old-holder.md).
 
 ## Tests
 - `bundles_pass_from_a_next_hop_that_the_removed_route_never_had` in `crates/protocol/tests/rules/hand_overs.rs`

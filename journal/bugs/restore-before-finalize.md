@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D86", "D99"]
-harm = "wrong answer"
-summary = "After a restore during an upgrade that is not finalized, a removed tenant's hosts can pass as another tenant's."
-when = "A tier is restored while format 7 is active. A removed tenant's hosts still send, and a wider route covers them, or the tenants' side has no routes."
-effect = "They open flows as the wider route's tenant or the default one, and the NAT log names that tenant."
-remedy = "Stop a removed tenant's traffic before it reaches the tier. Finalize an upgrade before you remove tenants."
+status = "mended"
 +++
 
 # restore-before-finalize: a restore while format 7 is active forgets removed routes
@@ -18,7 +11,13 @@ A reading of the code found it, as what is left of [restored-removed-tenant](res
 A table of format 7 keeps no removed routes, so neither the backup nor a survivor has any to hand on. It has only the list of removals, which a restore empties.
 
 ## Fix
-None has been tried. Format 7 cannot gain a field, so the removals would have to be carried over in the list that it has.
+A build of format 7 skips a field that it does not know, so nodes now keep the removed routes in either format, and a backup has them.
+The leader logs a survivor's in a field of the record `Preceded`. No change of format 7 can carry them to the nodes, so each is sent the whole table.
+
+What depends on nodes of the old build is part of [unmended-in-format-7](unmended-in-format-7.md).
+
+## Cost
+Each node that has joined is sent one more table during such a restore.
 
 ## Tests
-- `a_restore_in_format_7_keeps_a_removed_tenants_hosts_out` in `crates/protocol/tests/rules/restores/deliveries.rs`, expected to fail
+- `a_restore_in_format_7_keeps_a_removed_tenants_hosts_out` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D99"]
-harm = "wrong answer"
-summary = "A restore can bring back a change of backends that waited at the backup and was later undone."
-when = "A backup is taken while a change that adds no route waits for a switch, as for a new peer. The change comes into force and is undone, and then that backup is restored."
-effect = "New connections go to the backends that were removed, even though surviving nodes have the later ones."
-remedy = "Take a backup after undoing a change. After a restore, repeat what `ferry history` lists as not restored."
+status = "mended"
 +++
 
 # restored-undone-change: a change that waited only for a new peer, and was undone, comes back in a restore
@@ -18,7 +11,12 @@ A reading of the code found it, as a cost of the fix for [restore-mid-move](rest
 A table does not say whether a change waits. The restore tells a waiting change from an undone one by the routes that the survivor still announces. A change with no new route leaves no such sign, so it always counts as waiting.
 
 ## Fix
-None has been tried. The survivor's table would have to say whether the change came into force.
+The table notes the version in which a change last ceased to wait, because it came into force or was called off. If that is later than the backup, the survivor's table is taken as it is.
+
+Format 7 has no such note: see [unmended-in-format-7](unmended-in-format-7.md).
+
+## Cost
+One more version of the table for each change that takes two steps.
 
 ## Tests
-- `a_change_that_waited_only_for_a_peer_and_was_undone_does_not_come_back` in `crates/protocol/tests/rules/restores/deliveries.rs`, expected to fail
+- `a_change_that_waited_only_for_a_peer_and_was_undone_does_not_come_back` in `crates/protocol/tests/rules/restores/deliveries.rs`

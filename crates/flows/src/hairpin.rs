@@ -8,16 +8,25 @@
 
 use std::hash::Hasher;
 
+use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::{Protocol, icmp, ipv4, udp};
+use ferry_wire::table::RoutingTable;
 use zerocopy::FromBytes;
 
 use crate::Policy;
+use crate::record::{Kind, Way};
 
 /// Every link carries a packet of this size whole.
 const UNFRAGMENTED_BYTES: u16 = 576;
 
 impl Policy {
+    /// Takes in a table whose members have changed.
+    pub fn follow_members(&mut self, table: &RoutingTable) {
+        self.all_workers_hash = table.format > FIRST_TAGGED
+            || table.workers().all(|(_, member)| member.applicant.formats.newest > FIRST_TAGGED);
+    }
+
     fn is_hairpinned(&self, ip: &ipv4::Header) -> bool {
         let [source, destination] = [ip.source(), ip.destination()];
         let is_from_pool_to_vip = |from, to: std::net::Ipv4Addr| {
@@ -66,8 +75,19 @@ impl Policy {
         })
     }
 
+    /// Whether nobody but the tier sends from there. A retired address may be in use elsewhere, and so may the other ports of a
+    /// VIP's address, until the router sends that here.
+    fn is_own_source(&self, ip: &ipv4::Header, payload: &[u8]) -> bool {
+        let vip = || {
+            let protocol = Protocol::from_number(ip.protocol).filter(|&it| it != Protocol::Icmp)?;
+            let source = (ip.source(), u16::from_be_bytes(*payload.first_chunk()?));
+            self.vips.get(source.into(), Kind::new(protocol, Way::ToVip))
+        };
+        self.pool.only(ip.source()).is_some() || vip().is_some()
+    }
+
     /// Whether a reassembled packet is one that the tier sent to itself, and is not as it was sent. Workers of format 7
-    /// keep the identification, so that counts only once a later format is active.
+    /// keep the identification, so that counts only once none is left.
     pub fn is_misassembled(&self, packet: &[u8]) -> bool {
         let Some((ip, _, payload)) = ipv4::split(packet).ok().filter(|(ip, ..)| self.is_hairpinned(ip))
         else {
@@ -81,7 +101,8 @@ impl Policy {
             _ => None,
         };
         sum.is_some_and(|sum| !sum.is_right())
-            || self.format > ferry_wire::format::FIRST_TAGGED
+            || self.all_workers_hash
+                && self.is_own_source(ip, payload)
                 && self.identification(ip, payload).is_some_and(|it| it != ip.identification.get())
     }
 }

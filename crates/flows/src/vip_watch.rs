@@ -1,6 +1,6 @@
 //! What a worker needs in order to watch the VIPs: counts of their connections, and a source for each health check.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::net::{IpAddr, SocketAddr};
 
@@ -20,6 +20,8 @@ const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 pub struct VipCounts {
     opened: HashMap<BackendId, u64>,
     refused: BTreeMap<VipId, u64>,
+    /// For [`VipNews::Draining`]. Whoever reports them empties it.
+    pub draining: BTreeSet<SocketAddr>,
 }
 
 impl VipCounts {

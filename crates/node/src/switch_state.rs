@@ -15,6 +15,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use ferry_protocol::{Save, Switch};
 use ferry_wire::SwitchId;
+use ferry_wire::witness::TableFile;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::{info, warn};
@@ -24,6 +25,8 @@ use crate::driver::Remote;
 
 const POSITION: &str = "position";
 const TABLE: &str = "table";
+/// The table of a switch that has left. Only a restore has a use for it.
+const FORMER_TABLE: &str = "former-table";
 const RETRY: Duration = Duration::from_millis(250);
 
 /// A directory that this process alone writes to.
@@ -64,6 +67,9 @@ impl StateDir {
     /// Gives a switch that has just been made what an earlier process left here.
     pub fn load(&self, switch: &mut Switch) {
         switch.load(self.read(POSITION), self.read(TABLE));
+        if let Some(TableFile { table, .. }) = self.read(FORMER_TABLE) {
+            switch.load_former_table(table);
+        }
     }
 
     fn read<T: DeserializeOwned>(&self, name: &str) -> Option<T> {
@@ -80,14 +86,21 @@ impl StateDir {
             Save::Position(position) | Save::Probe(position) => self.overwrite(POSITION, &frame(position)),
             // A fence counts once no later process could recover without it. To erase the file does that too, and takes no space.
             Save::Table(Some(table)) => self.replace(TABLE, &frame(table)).or_else(|error| {
-                self.write(&Save::Table(None))?;
+                self.erase(TABLE)?;
                 warn!(path = %self.path.display(), %error, "cannot write the table; after a crash this switch will need a leader");
                 Ok(())
             }),
-            Save::Table(None) => match fs::remove_file(self.path.join(TABLE)) {
-                Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-                _ => self.handle.sync_all(),
-            },
+            Save::Table(None) => {
+                fs::rename(self.path.join(TABLE), self.path.join(FORMER_TABLE)).ok();
+                self.erase(TABLE)
+            }
+        }
+    }
+
+    fn erase(&self, name: &str) -> io::Result<()> {
+        match fs::remove_file(self.path.join(name)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+            _ => self.handle.sync_all(),
         }
     }
 
@@ -174,7 +187,7 @@ fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 mod tests {
     use ferry_wire::ConfigFile;
     use ferry_wire::table::RoutingTable;
-    use ferry_wire::witness::{Position, PositionFile, TableFile};
+    use ferry_wire::witness::{Position, PositionFile};
 
     use super::*;
 
@@ -214,6 +227,19 @@ mod tests {
         fs::create_dir(folder.path().join(TABLE).with_extension("new")).unwrap();
         dir.write(&save).unwrap();
         assert!(dir.read::<TableFile>(TABLE).is_none());
+    }
+
+    #[test]
+    fn a_switch_that_leaves_keeps_its_table_for_a_restore_and_cannot_recover_from_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = StateDir::open(folder.path()).unwrap();
+        let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        dir.write(&Save::Table(Some(Box::new(TableFile { table, incarnation: Default::default() }))))
+            .unwrap();
+        for _ in 0..2 {
+            dir.write(&Save::Table(None)).unwrap();
+            assert_eq!([TABLE, FORMER_TABLE].map(|it| dir.read::<TableFile>(it).is_some()), [false, true]);
+        }
     }
 
     #[test]

@@ -243,6 +243,9 @@ pub struct Predecessor {
     /// The ports from which its backends may still send UDP to their clients, each with its tenant's name. Since format 8.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub backend_ports: BTreeSet<(Option<String>, SocketAddr)>,
+    /// Stands in for [`Record::Compared`] while format 7 is active. A build of that format skips it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub remains: Option<Box<crate::holding::Remains>>,
 }
 
 impl From<&RoutingTable> for Predecessor {
@@ -258,6 +261,7 @@ impl From<&RoutingTable> for Predecessor {
             public: table.config.public.iter().map(|public| public.address).collect(),
             lost_hosts: table.removals.iter().rev().filter_map(lost_hosts).take(MOST_REMEMBERED).collect(),
             backend_ports: BTreeSet::new(),
+            remains: None,
         }
     }
 }
@@ -316,7 +320,7 @@ pub enum Verdict {
 /// The records of one commit.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
-    /// The leader's wall clock, for people. Nothing is decided by it.
+    /// The leader's wall clock, for people, and for a successor that has to finish a backend's drain.
     pub unix_us: u64,
     pub records: Vec<Record>,
     /// Of each record, as its writer encoded it. A reader takes these as they are: it may be another build, which
@@ -359,6 +363,9 @@ pub struct Head {
     /// Since format 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub digest: Option<u64>,
+    /// While a backend's drain has a deadline: the time of day by which the leader judges it. Since format 8.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drain_clock_us: Option<u64>,
     /// The active [format](crate::format), once there is a tier. A build that does not speak it reads no further.
     pub format: Option<u8>,
 }

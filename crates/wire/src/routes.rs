@@ -8,12 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
 use crate::config::Route;
 use crate::prefix_table::PrefixTables;
-use crate::tenant::{Named, Tenants};
+use crate::tenant::{Named, Tenant, Tenants};
 use crate::{Config, Network, Side, TenantId};
 
 /// What a lookup finds.
@@ -56,6 +56,8 @@ pub struct Routes {
     named: HashMap<TenantId, (u32, Arc<Named>)>,
     /// The `peers` of each named tenant, by its number.
     peers: PrefixTables<()>,
+    /// The VNI and the prefix of a named tenant's route, with each next hop that it is about to get.
+    announced: HashSet<(u32, IpNet, IpAddr)>,
     /// The VNI and the `mac` of each named tenant's IPv6 routes.
     ipv6_macs: BTreeSet<(u32, [u8; 6], TenantId)>,
     groups: Vec<Group>,
@@ -81,6 +83,7 @@ impl Routes {
         for named in replaced.iter().filter_map(|&[was, _]| was) {
             self.named.remove(&named.id);
             named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, None));
+            announced(named).for_each(|it| _ = self.announced.remove(&it));
             ipv6_macs(named).for_each(|it| _ = self.ipv6_macs.remove(&it));
             named
                 .tenant
@@ -100,6 +103,7 @@ impl Routes {
         }
         for named in replaced.iter().filter_map(|&[_, is]| is) {
             self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
+            self.announced.extend(announced(named));
             self.ipv6_macs.extend(ipv6_macs(named));
             named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, Some(())));
             for route in &named.tenant.routes {
@@ -216,6 +220,13 @@ impl Routes {
         self.groups[target.group as usize].senders.binary_search(&peer).is_ok() || listed().is_some()
     }
 
+    /// The same for one host, whose route is `target`. A next hop that this route is about to get counts too.
+    #[inline]
+    pub fn admits_for(&self, host: IpAddr, target: &Target, peer: IpAddr) -> bool {
+        let is_announced = |(prefix, _)| self.announced.contains(&(target.vni, prefix, peer));
+        self.admits(target, peer) || self.longest(target.vni, host).is_some_and(is_announced)
+    }
+
     /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use.
     pub fn one_for_each_group(&self) -> impl Iterator<Item = (Target, Route)> {
         let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes, .. })| {
@@ -236,6 +247,13 @@ impl Routes {
 
 pub(crate) fn is_ipv6(prefix: IpNet, gateway: Option<IpAddr>) -> bool {
     prefix.addr().is_ipv6() || gateway.is_some_and(|it| it.is_ipv6())
+}
+
+fn announced(named: &Named) -> impl Iterator<Item = (u32, IpNet, IpAddr)> {
+    let Tenant { vni, routes, announced, .. } = &named.tenant;
+    announced.iter().flat_map(move |(hop, positions)| {
+        positions.iter().filter_map(move |&at| Some((*vni, routes.get(at as usize)?.prefix.trunc(), *hop)))
+    })
 }
 
 fn ipv6_macs(named: &Named) -> impl Iterator<Item = (u32, [u8; 6], TenantId)> {
@@ -262,7 +280,7 @@ mod tests {
     use super::*;
     use crate::ConfigFile;
     use crate::table::{Change, RoutingTable};
-    use crate::tenant::{Tenant, TenantRoute};
+    use crate::tenant::TenantRoute;
 
     #[test]
     fn a_tenant_admits_its_present_next_hops_and_peers_and_no_former_one() {

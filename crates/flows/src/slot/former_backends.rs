@@ -48,11 +48,18 @@ fn of_client(answer: Tuple, policy: &Policy) -> u64 {
 }
 
 impl Slot {
-    /// Takes one step of an endless search for the UDP flows of backends that were left out.
+    /// Takes one step of an endless search for the flows of backends that were left out.
     pub(super) fn report_draining_ports(&mut self, cx: &mut Context) {
-        if cx.policy.service_ports.may_drain_udp {
+        if cx.policy.service_ports.may_drain_udp || cx.policy.has_many_left_out {
             let (places, next) = self.table.places(self.searches_drains_from, SEARCH_CHUNKS);
-            places.for_each(|place| report(&self.table.get(place).flow.server_key(), cx));
+            for flow in places.map(|place| &self.table.get(place).flow) {
+                report(&flow.server_key(), cx);
+                let aliases = &self.ports.aliases;
+                if cx.policy.has_many_left_out && !flow.kind.is_nat() && cx.policy.is_draining(flow, aliases)
+                {
+                    cx.vip_counts.draining.insert(aliases.real(flow.mapping()));
+                }
+            }
             self.searches_drains_from = next.unwrap_or(0);
         }
     }

@@ -266,3 +266,15 @@ fn a_draining_backend_keeps_its_flows_through_its_own_networks_churn() {
     assert!(tier.counts().0 > 0, "the draining flow was ended");
     assert_eq!(tier.maps(&udp(HOST, CLIENT)), VIP);
 }
+
+#[test]
+fn a_slot_reports_its_draining_backends_once_thousands_have_been_left_out() {
+    for (count, reported) in [(100, vec![]), (5000, vec![HOST.into()])] {
+        let (mut tier, mut many) = (with_a_client(&both(&[VIP])), both(&[OTHER_VIP]));
+        let backend = |n: u16| Backend::new(end([172, 16, 9, 9], 40_000 + n).into(), 1);
+        many.vips[0].backends = (0..count).map(backend).collect();
+        tier.follow(&[&both(&[VIP]), &both(&[]), &many, &both(&[])]);
+        tier.expire();
+        assert_eq!(Vec::from_iter(tier.cx.vip_counts.draining.clone()), reported);
+    }
+}

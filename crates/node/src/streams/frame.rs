@@ -92,7 +92,7 @@ pub fn read_message(frame: &[u8], from: NodeId, to: NodeId) -> Result<Message, F
 #[cfg(test)]
 mod tests {
     use ferry_wire::config::{BackendId, Route, VipId, VipProtocol};
-    use ferry_wire::removal::removed_routes::{MAX_REMOVED_ROUTES, RemovedRoute};
+    use ferry_wire::removal::removed_routes::{Details, MAX_REMOVED_ROUTES, RemovedRoute};
     use ferry_wire::removal::{MOST_LOST_PREFIXES, Removal};
     use ferry_wire::table::{Applicant, MAX_RETIRED_VIPS, Member, Placement, RoutingTable};
     use ferry_wire::validate::MAX_CONFIG_BYTES;
@@ -171,7 +171,8 @@ mod tests {
                 [0xFE; 6],
                 Some(ferry_wire::TenantId(u32::MAX)),
                 Some(address.ip()),
-                Some([0xFE; 6])
+                Some([0xFE; 6]),
+                Details { peers: Some(prefix), cut_from: Some(128) }
             );
             MAX_REMOVED_ROUTES
         ];

@@ -2,6 +2,8 @@
 //!
 //! If no node has outlived the log, only such files show what has changed hands since the backup. A restored history deals out
 //! its slots a lease after its switches have joined, so the leader has that long to compare them.
+//!
+//! A tier that was founded anew needs only the ports from which the old one's backends may still answer.
 
 use std::time::Duration;
 
@@ -61,6 +63,13 @@ impl FormerTable {
             let mut history = Predecessor::reported_from(&self.table);
             // An old file may list switches that were forgotten long ago, and the leader would wait for them.
             history.switches.clear();
+            if membership.identity().tier != self.table.identity.tier {
+                if history.backend_ports.is_empty() {
+                    return Time::NEVER;
+                }
+                // This tells the leader that no life of that tier speaks.
+                history.lease = Duration::ZERO;
+            }
             let (address, configured) = (membership.address(), Some(self.table.configured));
             send(Report::Introduction(Introduction { address, history, configured, silent_owners: None }));
         }
@@ -69,6 +78,11 @@ impl FormerTable {
 }
 
 impl Switch {
+    /// After [`Self::load`]: the table with which an earlier process left its tier. Nothing is recovered from that.
+    pub fn load_former_table(&mut self, table: RoutingTable) {
+        self.former_table.get_or_insert_with(|| FormerTable::new(table).into());
+    }
+
     /// Offers the table once the switch has joined, and drops it once nobody needs it. Returns when to call it again.
     pub(super) fn poll_former_table(&mut self, now: Time, out: &mut Outbox) -> Time {
         let Some(mut former) = self.former_table.take_if(|_| self.life.is_some()) else { return Time::NEVER };

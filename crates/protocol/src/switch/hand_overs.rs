@@ -42,7 +42,7 @@ impl HandOvers {
         let before = self.latest();
         let listed = table.removals.iter().filter_map(|(version, it)| Some((*version, HandOver::of(it)?)));
         self.listed = listed.collect();
-        self.removed_routes = RemovedRoutes::new(&table.removed_routes, &table.config.edge);
+        self.removed_routes = RemovedRoutes::new(table);
         if self.latest() > before && self.has_table {
             self.arrivals.push((before, now));
         }

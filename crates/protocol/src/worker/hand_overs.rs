@@ -20,7 +20,7 @@ use ferry_wire::tenant::Tenants;
 use ferry_wire::{Incarnation, Network, SwitchId, Time};
 
 use super::{Life, State};
-use crate::holders::{CHANGED_HANDS, Holders, service_of};
+use crate::holders::{CHANGED_HANDS, Holders, Service, service_of};
 use crate::link::sender::before;
 
 /// Beyond this many of a switch's former tables, the oldest two count as one.
@@ -33,6 +33,8 @@ pub struct HandOvers {
     holders: Holders,
     /// The version in which hosts of `edge.routes` last changed hands.
     latest: Version,
+    /// The versions in which VIPs may have changed hands before this worker's first table. Those count as `latest` too.
+    earlier_vips: BTreeMap<Service, Version>,
     switches: BTreeMap<SwitchId, Switch>,
     /// Those that may yet send a packet of a last holder's.
     unsettled: BTreeSet<SwitchId>,
@@ -109,7 +111,8 @@ impl HandOvers {
                 || holders.has_host_changed_hands(since, vni, host))
             || holders.has_vip_changed_hands(since, packet)
             || missed.has_host(from, host)
-            || service_of(packet).is_some_and(|it| missed.has_vip(it))
+            || service_of(packet)
+                .is_some_and(|it| missed.has_vip(it) || self.earlier_vips.get(&it) > Some(&version))
     }
 
     /// Refuses a translated packet for a host that has changed hands without this worker's table saying so.
@@ -138,16 +141,21 @@ impl HandOvers {
 impl Life<'_> {
     pub(super) fn follow_hand_overs(&mut self) {
         let State { hand_overs, egress, lease, directory, .. } = &mut *self.state;
-        let (HandOvers { holders, latest, switches, unsettled, missed, ask_again_at }, table) =
+        let (HandOvers { holders, latest, earlier_vips, switches, unsettled, missed, ask_again_at }, table) =
             (hand_overs, self.membership.table());
         // What its first table lists may have changed hands long ago.
         let heard_at = if holders.has_table() { self.now } else { Time::ZERO };
+        for (version, removal) in table.removals.iter().take_while(|_| !holders.has_table()) {
+            if let Some(HandOver::Vip { address, protocol, .. }) = HandOver::of(removal) {
+                earlier_vips.extend(protocol.each().iter().map(|&it| ((address, it as u8), *version)));
+            }
+        }
         holders.follow(heard_at, table, &Tenants::default());
         missed.catch_up(table.version);
         let is_unnamed =
             |it| matches!(it, HandOver::Hosts { network, .. } if Network(network).named_tenant().is_none());
         let found = table.removals.iter().rfind(|(_, it)| HandOver::of(it).is_some_and(is_unnamed));
-        *latest = found.map_or(0, |&(version, _)| version);
+        *latest = earlier_vips.values().copied().chain(found.map(|it| it.0)).max().unwrap_or(0);
         if holders.changed_at < self.now || *latest == 0 && !holders.has_any_lost() {
             return;
         }

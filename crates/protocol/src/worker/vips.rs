@@ -21,6 +21,7 @@ use super::{Life, State};
 const CHECKS_PER_STEP: usize = 16;
 const STEP_EVERY: Duration = Duration::from_micros(250);
 const COUNTS_EVERY: Duration = Duration::from_secs(2);
+const DRAINS_EVERY: Duration = Duration::from_secs(10);
 /// The leader waits ten times as long for word of a removed backend's stream.
 const STREAMS_EVERY: Duration = Duration::from_secs(FormerPort::CLIENT_IS_KEPT.as_secs() / 4);
 
@@ -42,6 +43,7 @@ pub struct VipWatch {
     results_at: Time,
     counts_at: Time,
     streams_at: Option<Time>,
+    drains_at: Time,
     /// The table under which the held ports were last reported.
     ports_reported_in: Version,
     /// The backends that are checked in each network, at each port, and from each address.
@@ -149,6 +151,11 @@ impl Life<'_> {
             vips.streams_at = None;
             let ports = Vec::from_iter(std::mem::take(&mut cx.streaming_ports));
             self.membership.tell_leader(News::Vips(VipNews::Streaming(ports)));
+        }
+        if !cx.vip_counts.draining.is_empty() && now >= vips.drains_at {
+            vips.drains_at = now + DRAINS_EVERY;
+            let backends = Vec::from_iter(std::mem::take(&mut cx.vip_counts.draining));
+            self.membership.tell_leader(News::Vips(VipNews::Draining(backends)));
         }
         if now >= vips.counts_at {
             vips.counts_at = now + COUNTS_EVERY;

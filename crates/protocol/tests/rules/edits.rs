@@ -190,7 +190,7 @@ fn a_tenants_new_next_hop_is_not_used_until_every_switch_admits_it() {
     };
     let in_force = |bench: &Bench| {
         let tenant = &bench.cluster().table.config.tenants.get("acme").unwrap().tenant;
-        format!("{} {:?}", tenant.routes[0].via[0].ip(), tenant.peers)
+        format!("{} {:?}", tenant.routes[0].via[0].ip(), tenant.announced)
     };
     let mut bench = in_format(8);
     bench.set_acme(&via(7));
@@ -199,10 +199,10 @@ fn a_tenants_new_next_hop_is_not_used_until_every_switch_admits_it() {
     bench.set_acme(&format!("max_ports = 5\n{}", via(8)));
     bench.configure(ferry_wire::Config { mtu: 1400, ..bench.cluster().config().clone() });
     bench.spread_to(&SWITCHES[..2], &[]);
-    assert_eq!(in_force(&bench), "127.0.0.7 [127.0.0.8/32]");
+    assert_eq!(in_force(&bench), "127.0.0.7 [(127.0.0.8, [0])]");
     bench.set_acme(&via(9));
     bench.spread_to(&SWITCHES[2..], &[]);
-    assert_eq!(in_force(&bench), "127.0.0.7 [127.0.0.9/32]");
+    assert_eq!(in_force(&bench), "127.0.0.7 [(127.0.0.9, [0])]");
     bench.spread_to(&SWITCHES, &[]);
     assert_eq!(in_force(&bench), "127.0.0.9 []");
 }

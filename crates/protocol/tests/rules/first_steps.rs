@@ -230,7 +230,7 @@ fn in_any_change_of_nested_routes_a_host_has_only_its_last_holder_or_its_next_an
 /// Whether a switch takes a frame of 10.1.2.1 for a removed route's, by the last bytes of its next hop and its MAC address.
 fn is_from_old_holder(cluster: &ClusterState, hop: u8, mac: u8) -> bool {
     let (table, sender) = (&cluster.table, ([192, 0, 2, hop].into(), Some([2, 0, 0, 0, 0, mac])));
-    let removed = RemovedRoutes::new(&table.removed_routes, &table.config.edge);
+    let removed = RemovedRoutes::new(table);
     removed.has_sent(1, sender, || Some([10, 1, 2, 1].into()), &ferry_flows::Policy::of(table).routes)
 }
 
@@ -241,22 +241,21 @@ fn without_peers(default: &[Route], named: &[(&str, &[Route])]) -> String {
 
 const ELSEWHERE: Route = ("192.168.0.0/24", 9, 9);
 
-// Known issue: journal/bugs/interim-peer.md
 #[test]
-#[should_panic(expected = "acme's host passes as bolt's")]
 fn a_tenants_new_next_hop_for_one_route_does_not_admit_the_old_holder_of_another() {
     let before = [("bolt", &[("10.1.0.0/16", 2, 2)][..]), ("acme", &[("10.1.2.0/24", 1, 5)])];
     let after = [("bolt", &[("10.1.0.0/16", 1, 2), ("10.1.2.0/24", 3, 2)][..])];
     let first = first_step(&without_peers(&[ELSEWHERE], &before), &without_peers(&[ELSEWHERE], &after));
-    let peers = &first.table.config.tenants.get("bolt").unwrap().tenant.peers;
-    let is_admitted = route_to(&first, "10.1.2.1").is_some_and(|it| it.0 == "bolt")
-        && peers.iter().any(|it| it.contains(&IpAddr::from([192, 0, 2, 1])));
-    assert!(!is_admitted || is_from_old_holder(&first, 1, 5), "acme's host passes as bolt's");
+    let routes = ferry_flows::Policy::of(&first.table).routes;
+    let admitted = |host: IpAddr| {
+        [1, 2, 3]
+            .map(|hop| routes.admits_for(host, routes.longest(1, host).unwrap().1, [192, 0, 2, hop].into()))
+    };
+    assert_eq!(admitted([10, 1, 2, 1].into()), [false, false, true], "acme's host passes as bolt's");
+    assert_eq!(admitted([10, 1, 9, 1].into()), [true, true, false]);
 }
 
-// Known issue: journal/bugs/announced-wider.md
 #[test]
-#[should_panic(expected = "acme's host passes as the default tenant's while the change waits")]
 fn a_wider_route_that_is_only_announced_does_not_admit_a_ranges_old_holder() {
     let (bolt, acme) = (("bolt", &[("10.1.0.0/16", 1, 1)][..]), ("acme", &[("10.1.2.0/24", 2, 5)][..]));
     let after = without_peers(&[ELSEWHERE, ("10.0.0.0/8", 2, 2), ("10.1.2.0/24", 3, 3)], &[bolt]);

@@ -67,8 +67,12 @@ fn tenant(name: &str, vni: u32, route: &str) -> String {
 
 impl Bench {
     fn new(lines: &str) -> Self {
+        Self::in_format(ferry_wire::VERSION, lines)
+    }
+
+    fn in_format(format: u8, lines: &str) -> Self {
         let mut tier = Tier::new(lines);
-        tier.log(Record::Finalized { format: ferry_wire::VERSION });
+        tier.log(Record::Finalized { format });
         let switches = [0, 1].map(|id| Switch::new(SWITCHES[id], applicant(0), 1));
         let worker = Worker::new(A, applicant(0), 1, [0; 32]);
         let mut bench = Self { tier, switches, worker, loses_bundles: false, fragments: Vec::new() };
@@ -403,8 +407,8 @@ fn assert_hairpinned_fragments_are_not_joined(payload_of: fn(u8) -> Vec<u8>) {
         + &tenant("one", 5001, &via("10.0.0.0/24", OLD))
         + &tenant("two", 5002, &via("10.0.0.0/24", NEW))
         + &format!("public = ['203.0.113.1']\nvips = [{}, {}]", forward(1, "one"), forward(2, "two"));
-    for has_checksum in [false, true] {
-        let mut bench = Bench::new(&lines);
+    for (format, has_checksum) in [(8, false), (8, true), (7, false), (7, true)] {
+        let mut bench = Bench::in_format(format, &lines);
         // The first datagrams open their flows, and the second take the fast path.
         for _ in 0..2 {
             let [one, two] = [OLD, NEW].map(|customer| {
@@ -583,9 +587,13 @@ fn does_a_bundle_pass_after(tenants: &[&str]) -> bool {
     for next in &tenants[1..] {
         bench.change(&(routes("tenants", &[]) + next), &EVERYONE);
     }
+    does_a_bundle_pass(&mut bench, 5001)
+}
+
+fn does_a_bundle_pass(bench: &mut Bench, vni: u32) -> bool {
     let (packet, now) = (udp(HOST, SERVER), bench.tier.now);
     let length = (packet.len() as u16).to_be_bytes();
-    let bundle = [&edge::BUNDLE_HEADER[..], &length, &5001_u32.to_be_bytes(), &packet].concat();
+    let bundle = [&edge::BUNDLE_HEADER[..], &length, &vni.to_be_bytes(), &packet].concat();
     bench.switches[0].handle_edge(now, now, ([192, 0, 2, NEW], 9).into(), &bundle);
     !bench.run(5).is_empty()
 }
@@ -616,9 +624,7 @@ fn a_removed_tenants_bundles_do_not_pass_for_those_of_a_later_neighbour() {
     assert!(!does_a_bundle_pass_after(&[&narrow_tenant_at_the_new_hop(), "", &wide]));
 }
 
-// Known issue: journal/bugs/migrate-own.md
 #[test]
-#[should_panic(expected = "left: [192.0.2.3:4789]")]
 fn a_range_moves_in_two_steps_unless_its_last_holder_was_behind_the_old_next_hop() {
     let elsewhere = tenant("narrow", 5001, &via("10.0.0.0/24", OLD));
     for (narrow, interim_hop) in [(elsewhere, NEW), (narrow_tenant_at_the_new_hop(), 3)] {
@@ -629,5 +635,158 @@ fn a_range_moves_in_two_steps_unless_its_last_holder_was_behind_the_old_next_hop
         bench.begin(&with(&format!("{wide} }}, {{ {}", via("10.0.0.0/24", 3))));
         let interim = &bench.tier.cluster.table.config.tenants.get("wide").unwrap().tenant;
         assert_eq!(interim.routes[1].via, [SocketAddr::from(([192, 0, 2, interim_hop], 4789))]);
+    }
+}
+
+#[test]
+fn a_removed_tenants_bundles_do_not_pass_from_one_of_its_peers_either() {
+    let [wide, range] = ["10.0.0.0/16", "10.0.0.0/24"].map(|prefix| tenant("wide", 5001, &via(prefix, NEW)));
+    for (peers, passes) in [("192.0.2.2/32", false), ("192.0.2.0/29", false), ("192.0.2.4/30", true)] {
+        let narrow = tenant("narrow", 5001, &via("10.0.0.0/24", OLD));
+        let both = narrow.replace("routes", &format!("peers = ['{peers}'], routes")) + &wide;
+        assert_eq!(does_a_bundle_pass_after(&[&both, &wide]), passes, "{peers}");
+        assert!(does_a_bundle_pass_after(&[&both, &range]));
+    }
+}
+
+#[test]
+fn nor_do_a_removed_routes_bundles_from_a_peer_that_spoke_for_it() {
+    let listed = "peers = [{ side = 'tenants', prefix = '192.0.2.2/32', speaks_for = ['10.0.0.0/24'] }, ";
+    let before = routes("tenants", &[("10.0.0.0/16", NEW), ("10.0.0.0/24", OLD)]);
+    let passes = [before.replace("peers = [", listed), before].map(|before| {
+        let mut bench = Bench::new(&before);
+        bench.change(&routes("tenants", &[("10.0.0.0/16", NEW)]), &EVERYONE);
+        does_a_bundle_pass(&mut bench, 1)
+    });
+    assert_eq!(passes, [false, true]);
+}
+
+/// A range has gone to `NEW`. The next hop of `OLD` still has a wider route.
+fn handed_over_beside_a_wider_route(format: u8, edit: impl Fn(String) -> String) -> Bench {
+    let [before, after] = [OLD, NEW].map(|holder| {
+        edit(
+            routes("tenants", &[("10.0.0.0/16", 3), ("10.0.0.0/24", holder)])
+                .replace("192.0.2.3", "192.0.2.1"),
+        )
+    });
+    let mut bench = Bench::in_format(format, &before);
+    bench.change(&after, &EVERYONE);
+    bench
+}
+
+#[test]
+fn a_wider_route_does_not_admit_a_last_holder_that_has_the_same_mac_as_the_next() {
+    let mut bench = handed_over_beside_a_wider_route(8, |lines| lines.replace("00:02'", "00:01'"));
+    assert_eq!(
+        [OLD, NEW].map(|hop| bench.send_frame((hop, OLD), 1, &udp(HOST, SERVER)).is_some()),
+        [false, true]
+    );
+}
+
+#[test]
+fn in_format_7_a_wider_route_does_not_admit_the_last_holder_either() {
+    let mut bench = handed_over_beside_a_wider_route(7, |lines| lines);
+    assert_eq!(bench.open(OLD, 1, HOST), None);
+    bench.assert_serves(NEW, 1, HOST);
+}
+
+#[test]
+fn at_finalization_a_coordinator_that_lacks_the_removed_routes_gets_the_leaders() {
+    let Bench { tier, .. } = handed_over_beside_a_wider_route(7, |lines| lines);
+    let mut follower = tier.cluster.clone();
+    let removed = std::mem::take(&mut follower.table.removed_routes);
+    let mut leader = crate::upkeep::Bench::new(tier);
+    leader.ask(ferry_wire::api::Request::Finalize { format: 8, key: None });
+    let leader = leader.coordinator.cluster().unwrap();
+    leader.changes_after(follower.table.version).unwrap().iter().for_each(|it| follower.table.apply(&it.0));
+    assert!(!removed.is_empty());
+    assert_eq!([&leader.table.removed_routes, &follower.table.removed_routes], [&removed; 2]);
+}
+
+// Known issue: journal/bugs/unmended-in-format-7.md
+#[test]
+#[should_panic(expected = "the last holder opens a flow")]
+fn a_switch_whose_table_came_from_a_leader_of_format_7_refuses_the_last_holder() {
+    let mut bench = handed_over_beside_a_wider_route(7, |lines| lines);
+    bench.tier.cluster.table.removed_routes.clear();
+    bench.tier.log(Record::TimeoutsFell);
+    bench.tell(&EVERYONE);
+    assert_eq!(bench.open(OLD, 1, HOST), None, "the last holder opens a flow");
+}
+
+#[test]
+fn a_tenants_side_with_no_routes_stays_open_when_a_named_tenant_is_removed() {
+    for (vni, passes) in [(5001, [true, true]), (1, [false, true])] {
+        let bare = routes("tenants", &[]);
+        let mut bench = Bench::new(&(bare.clone() + &tenant("gone", vni, &via("10.0.0.0/24", OLD))));
+        bench.change(&bare, &EVERYONE);
+        assert_eq!([HOST, NEIGHBOUR].map(|host| bench.open(NEW, 1, host).is_some()), passes);
+    }
+}
+
+#[test]
+fn a_range_that_grows_inside_its_neighbours_is_its_tenants_until_that_is_removed() {
+    let wide = tenant("wide", 5001, &via("10.0.0.0/16", NEW));
+    let grown = narrow_tenant_at_the_new_hop() + &wide;
+    let small = grown.replace("10.0.0.0/24", "10.0.0.128/25");
+    assert!(does_a_bundle_pass_after(&[&small, &grown]));
+    assert!(!does_a_bundle_pass_after(&[&small, &grown, &wide]));
+}
+
+#[test]
+fn a_removed_tenant_does_not_pass_for_a_neighbour_that_has_its_next_hop_and_its_mac() {
+    let [wide, range] = ["10.0.0.0/16", "10.0.0.0/24"].map(|prefix| via(prefix, NEW));
+    let with = |route: &str| routes("tenants", &[]) + &tenant("wide", 5001, route);
+    let mut bench = Bench::new(&(with(&wide) + &tenant("narrow", 5001, &range)));
+    for (route, passes) in [(&wide, false), (&format!("{wide} }}, {{ {range}"), true), (&wide, true)] {
+        bench.change(&with(route), &EVERYONE);
+        assert_eq!(
+            [does_a_bundle_pass(&mut bench, 5001), bench.open(NEW, 5001, HOST).is_some()],
+            [passes; 2]
+        );
+    }
+}
+
+#[test]
+fn a_worker_that_starts_after_a_vip_has_changed_hands_drops_what_its_switch_accepted_before_that() {
+    let [before, after] = ["one", "two"].map(|name| {
+        let vip = format!(
+            "address = '198.51.100.1:99', tenant = '{name}', backends = [{{ address = '10.0.0.9:99' }}]"
+        );
+        routes("tenants", &[])
+            + &tenant("one", 5001, &via("10.0.0.0/24", OLD))
+            + &tenant("two", 5002, &via("10.0.0.0/24", NEW))
+            + &format!("vips = [{{ {vip} }}]")
+    });
+    for is_early in [true, false] {
+        let mut bench = Bench::new(&before);
+        bench.loses_bundles = true;
+        let send =
+            |bench: &mut Bench| bench.send_frame((ROUTER, ROUTER), OUTSIDE, &udp(SERVER, "198.51.100.1:99"));
+        is_early.then(|| send(&mut bench));
+        bench.change(&after, &EVERYONE);
+        bench.run(30);
+        (!is_early).then(|| send(&mut bench));
+        bench.worker = Worker::new(A, applicant(0), 1, [0; 32]);
+        bench.tell(&EVERYONE);
+        bench.loses_bundles = false;
+        assert_eq!(bench.run(200).len(), usize::from(!is_early));
+    }
+}
+
+#[test]
+fn only_a_source_that_is_surely_the_tiers_must_have_its_identification() {
+    let lines = "public = ['203.0.113.1-203.0.113.2']\nretired = ['203.0.113.2']
+        vips = [{ address = '198.51.100.1:99', backends = [{ address = '172.16.0.2:99' }] }]";
+    let policy = ferry_flows::Policy::of(&Tier::new(lines).cluster.table);
+    for (from, to, is_dropped) in [
+        ("203.0.113.1:5000", "198.51.100.1:99", true),
+        ("198.51.100.1:99", "203.0.113.1:5000", true),
+        ("203.0.113.2:5000", "198.51.100.1:99", false),
+        ("198.51.100.1:98", "203.0.113.1:5000", false),
+    ] {
+        let [source, destination] = [from, to].map(|it| it.parse().unwrap());
+        let packet = IpPacket { source, destination, transport: Transport::Udp, payload: &[7; 3000] };
+        assert_eq!(policy.is_misassembled(&<IpPacket>::to_vec(&packet)), is_dropped, "{from}");
     }
 }

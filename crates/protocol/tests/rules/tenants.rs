@@ -517,9 +517,7 @@ fn a_vip_that_comes_back_gets_the_waiting_packets_of_its_draining_flows_but_not_
     }
 }
 
-// Known issue: journal/bugs/unmended-in-format-7.md
 #[test]
-#[should_panic(expected = "it reached the next service")]
 fn in_format_7_a_removed_vips_waiting_packet_does_not_reach_the_next_in_the_same_network() {
     use ferry_wire::config::{Backend, Vip, VipRemoval};
     let address: SocketAddrV4 = "198.51.100.1:5004".parse().unwrap();

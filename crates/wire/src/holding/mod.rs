@@ -17,7 +17,8 @@ pub use self::waiting::WaitingChange;
 use crate::config::{
     Backend, BackendState, Edge, FormerPort, PortRole, Route, ServicePort, Vip, VipId, VipProtocol,
 };
-use crate::removal::removed_routes::{MAX_REMOVED_ROUTES, RemovedRoute};
+use crate::removal::Removal;
+use crate::removal::removed_routes::{self, RemovedRoute};
 use crate::table::{MAX_RETIRED_VIPS, RoutingTable, Version};
 use crate::tenant::{DEFAULT_NAME, Named, Tenant, TenantRoute};
 use crate::{Config, Side, TenantId};
@@ -184,7 +185,28 @@ impl RoutingTable {
     pub fn latest_holdings(&self, backup: &Config, waiting: Option<&WaitingChange>) -> Holdings {
         let mut all = self.holdings_in_force(backup);
         waiting.inspect(|it| it.finish(&mut all, self, backup));
+        let namesakes = self.namesakes(backup, waiting.is_some_and(|it| it.history == self.identity.history));
+        for holder in all.values_mut() {
+            if let Some(id) = holder.tenant.as_ref().and_then(|name| namesakes.get(name)) {
+                holder.marks = [mark(id)].into();
+            }
+        }
         self.left_out.iter().cloned().chain(all).collect()
+    }
+
+    /// The tenants that have got the name and the VNI of one in the backup since that was removed. Only its number tells
+    /// such a tenant apart. Another history numbers its tenants differently, so there only the removal shows it.
+    fn namesakes(&self, backup: &Config, is_same_history: bool) -> BTreeMap<&String, TenantId> {
+        let losers = BTreeSet::from_iter(self.removals.iter().filter_map(|(_, removal)| match removal {
+            Removal::Tenant { tenant, name, .. } => Some((*tenant, name.as_deref()?)),
+            _ => None,
+        }));
+        let is_namesake = |is: &Named| {
+            let was =
+                backup.tenants.get(&is.name).filter(|was| was.id != is.id && was.tenant.vni == is.tenant.vni);
+            was.is_some_and(|was| is_same_history || losers.contains(&(was.id, &was.name)))
+        };
+        self.config.tenants.iter().filter(|it| is_namesake(it)).map(|it| (&it.name, it.id)).collect()
     }
 
     fn holdings_in_force(&self, backup: &Config) -> Holdings {
@@ -246,10 +268,12 @@ impl RoutingTable {
         let mut knows = self.knows.clone();
         knows.insert(self.identity.history, self.configured);
         let macs = self.config.macs_of_routes();
-        let inherited = |&RemovedRoute(vni, prefix, mac, tenant, shared_hop, noted): &_| {
+        let inherited = |&RemovedRoute(vni, prefix, mac, tenant, shared_hop, noted, details): &_| {
             let present = supernets(prefix.trunc()).find_map(|it| Some((it, *macs.get(&(vni, it))?)));
             let wider = present.filter(|it| it.0 != prefix.trunc()).map(|(_, mac)| mac);
-            RemovedRoute(vni, prefix, mac, ids.get(&tenant).copied().flatten(), shared_hop, wider.or(noted))
+            // A tenant that the restored tier lacks still had a name.
+            let tenant = ids.get(&tenant).copied().unwrap_or(Some(TenantId::MAX));
+            RemovedRoute(vni, prefix, mac, tenant, shared_hop, wider.or(noted), details)
         };
         let removed_routes = self.removed_routes.iter().map(inherited).collect();
         Remains {
@@ -261,7 +285,15 @@ impl RoutingTable {
         }
     }
 
-    pub(crate) fn take_remains(&mut self, remains: &Remains) {
+    /// What this table has that a build of format 7 would drop, if it has any.
+    pub fn beyond_format_7(&self) -> Option<Remains> {
+        let (knows, left_out) = (self.knows.clone(), self.left_out.clone());
+        let remains =
+            Remains { knows, left_out, removed_routes: self.removed_routes.clone(), ..Remains::default() };
+        (remains != Remains::default()).then_some(remains)
+    }
+
+    pub fn take_remains(&mut self, remains: &Remains) {
         for (&history, &version) in &remains.knows {
             self.knows.entry(history).and_modify(|it| *it = version.max(*it)).or_insert(version);
         }
@@ -282,15 +314,15 @@ impl RoutingTable {
 /// Those that a restore has just cut may lie within one of the survivor's, and then have the same wider route.
 fn inherit_removed_routes(ours: &mut Vec<RemovedRoute>, theirs: &[RemovedRoute]) {
     let entry =
-        |&RemovedRoute(vni, prefix, mac, .., wider): &RemovedRoute| ((vni, prefix.trunc(), mac), wider);
+        |&RemovedRoute(vni, prefix, mac, .., wider, _): &RemovedRoute| ((vni, prefix.trunc(), mac), wider);
     let noted = BTreeMap::from_iter(theirs.iter().map(entry));
     ours.retain(|it| !noted.contains_key(&entry(it).0));
-    for RemovedRoute(vni, prefix, mac, .., wider) in ours.iter_mut() {
+    for RemovedRoute(vni, prefix, mac, .., wider, _) in ours.iter_mut() {
         let around = supernets(prefix.trunc()).find_map(|it| noted.get(&(*vni, it, *mac)));
         *wider = around.copied().flatten().or(*wider);
     }
     ours.extend(theirs);
-    ours.drain(..ours.len().saturating_sub(MAX_REMOVED_ROUTES));
+    removed_routes::trim(ours);
 }
 
 impl Remains {

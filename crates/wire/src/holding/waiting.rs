@@ -16,7 +16,7 @@ use crate::table::{RoutingTable, Version};
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WaitingChange {
     /// Those of the backup's table.
-    history: u64,
+    pub(super) history: u64,
     version: Version,
     /// A digest of each route that the switches were being told of.
     announced: BTreeSet<u64>,
@@ -41,12 +41,14 @@ impl WaitingChange {
 
     /// Makes the change in a survivor's `holdings`, wherever that has yet to see it.
     ///
-    /// A change that came into force and was undone leaves the same holders. But then its routes are no longer announced, and
-    /// the table lists the removal of any hosts that it gave out.
+    /// A change that came into force and was undone leaves the same holders, but the table says that its wait has ended. One of
+    /// format 7 does not, nor one in which another change has taken over the wait. Then the signs are that its routes are no
+    /// longer announced, and that the table lists the removal of any hosts that it gave out.
     pub(super) fn finish(&self, holdings: &mut Holdings, survivor: &RoutingTable, backup: &Config) {
         let is_announced = self.announced.is_empty()
             || survivor.announced.iter().any(|it| self.announced.contains(&mark(it)));
-        if self.interim.is_empty() || survivor.identity.history != self.history || !is_announced {
+        let still_waits = survivor.rollout_ended <= self.version && is_announced;
+        if self.interim.is_empty() || survivor.identity.history != self.history || !still_waits {
             return;
         }
         let later = survivor.removals.iter().filter(|&&(version, _)| version > self.version);

@@ -177,7 +177,8 @@ pub(super) fn next_owner_of_address<'a>(
     let owner = latest.get(&address).filter(|it| it.tenant.is_some())?;
     let is_new =
         [service, &address].into_iter().filter_map(|it| ours.get(it)).all(|was| was.tenant != owner.tenant);
-    is_new.then_some(owner)
+    // An address has a mark only if its tenant has the name of an earlier one.
+    (is_new || !owner.marks.is_empty()).then_some(owner)
 }
 
 /// The VIPs from which each tenant's hosts take new connections.

@@ -19,7 +19,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::edit::TenantEdit;
 pub use self::status::{TenantStatus, Usage};
@@ -60,6 +60,17 @@ pub struct Tenant {
     pub gateways: Vec<IpAddr>,
     #[serde(default)]
     pub routes: Vec<TenantRoute>,
+    /// While a change waits for the switches: each new next hop, with the positions of the routes that are to get it. It may
+    /// already send for their hosts. Since format 8.
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "only_from_the_log")]
+    pub announced: Vec<(IpAddr, Vec<u32>)>,
+}
+
+fn only_from_the_log<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<T, D::Error> {
+    if from.is_human_readable() {
+        return Err(serde::de::Error::custom("`announced` is not a setting; leave it out"));
+    }
+    T::deserialize(from)
 }
 
 /// The keys of a [`Route`], which mean the same here, without `side`.

@@ -52,6 +52,11 @@ impl RoutingTable {
         self.steered_ports_under(&self.config)
     }
 
+    /// Whether backends that may still have flows take half of the room for former ports.
+    pub fn has_many_left_out(&self) -> bool {
+        self.former_ports.iter().filter(|it| it.2.is_some()).count() > MAX_RETIRED_PORTS / 2
+    }
+
     /// Those that have UDP, by their tenants' names, since another tier numbers its tenants differently.
     pub(crate) fn named_udp_ports(&self) -> impl Iterator<Item = (Option<String>, SocketAddr)> {
         let names = self.config.tenant_names();

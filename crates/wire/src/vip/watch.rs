@@ -60,6 +60,9 @@ pub enum VipNews {
         opened: Vec<(BackendId, u64)>,
         refused: Vec<(VipId, u64)>,
     },
+    /// The draining backends of which it has seen a flow since its last such report. It sends this only while the table
+    /// [has many](crate::table::RoutingTable::has_many_left_out) that were left out. Since format 8.
+    Draining(Vec<SocketAddr>),
 }
 
 /// A VIP as the leader sees it. The counts begin again with each leader.

@@ -102,13 +102,19 @@ impl ClusterState {
         } else {
             wanted.withhold(&latest)
         };
+        if survivor.format > self.table.format {
+            lines.push(format!(
+                "not restored: format {}; run `ferry upgrade finalize` again",
+                survivor.format
+            ));
+        }
         let pools = [self.config(), &survivor.config].into_iter().flat_map(|it| &it.public);
         lines.extend(wanted.adopt_addresses(pools.map(|it| it.address)));
         lines.extend(survivor.config.differences(backup).iter().map(|it| format!("not restored: {it}")));
 
         let mut records = self.records_for(&wanted, lines, unix_us);
+        let remains = survivor.remains(latest, &wanted);
         if self.table.format > FIRST_TAGGED {
-            let remains = survivor.remains(latest, &wanted);
             let remains = if self.is_dealt_out() { remains.without_ports() } else { remains };
             let (history, configured) = (survivor.identity.history, survivor.configured);
             records.push(Record::Compared {
@@ -116,6 +122,12 @@ impl ClusterState {
                 configured,
                 remains: (!is_superseded).then_some(remains),
             });
+        } else if !self.is_dealt_out() {
+            // Every build must steer ports alike, and count the same versions.
+            let remains = Some(remains.without_ports().into());
+            records.push(Record::Preceded(Predecessor { remains, ..Predecessor::default() }));
+            // Nodes take a table only if its version is new.
+            records.push(Record::Tenants(Default::default()));
         }
         records
     }
@@ -192,6 +204,7 @@ pub(in crate::coordinator) fn shorten(records: &mut [Record]) {
                 lines = &mut change.differences
             }
             Record::Compared { remains: of_survivor, .. } => remains = of_survivor.as_mut(),
+            Record::Preceded(by) => remains = by.remains.as_deref_mut(),
             _ => {}
         }
     }

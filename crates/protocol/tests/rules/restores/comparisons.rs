@@ -46,7 +46,8 @@ pub fn restore(backup: &ClusterState, lost: &ClusterState) -> ClusterState {
     if restored.needs_comparison(history, table.configured) {
         restored.compare(restored.config(), table, 0).iter().for_each(|record| restored.apply(record, 0));
     }
-    assert!(!restored.needs_comparison(history, table.configured));
+    // In format 7 only the leader remembers that it has compared a table.
+    assert!(restored.table.format < VERSION || !restored.needs_comparison(history, table.configured));
     restored.apply(&Record::Spread, 0);
     restored.table.config.validate().unwrap();
     restored
@@ -279,7 +280,7 @@ pub fn change_at_random(cluster: &mut ClusterState, random: &mut SmallRng) {
     }
 }
 
-/// The model knows only whom an operator last gave each host.
+/// The model knows only whom an operator last gave each host. A tenant that is removed and added again is another.
 #[test]
 fn in_any_history_of_changes_backups_and_restores_a_host_comes_back_only_to_its_last_holder() {
     let holders = |cluster: &ClusterState| {
@@ -290,29 +291,40 @@ fn in_any_history_of_changes_backups_and_restores_a_host_comes_back_only_to_its_
                 .flatten(),
         )
     };
+    let number = |cluster: &ClusterState, name: &Option<String>| {
+        Some(cluster.config().tenants.get(name.as_ref()?)?.id)
+    };
     let (mut withheld, mut returned) = (0, 0);
     for seed in 0..400 {
         let (mut random, mut cluster) = (SmallRng::seed_from_u64(seed), founded(""));
         edit(&mut cluster, |config| config.edge.routes.clear());
         let (mut last, mut backups) = (holders(&cluster), vec![cluster.clone()]);
+        let mut last_numbers = vec![None; last.len()];
         // A change between two restores may touch a prefix that only the lost log had, and then none of it is remembered.
         let (mut is_restored, mut is_exact) = (false, true);
         for step in 0..40 {
             let before = holders(&cluster);
             if step < 12 || random.random_bool(0.5) {
                 change_at_random(&mut cluster, &mut random);
-                for ((last, was), is) in last.iter_mut().zip(before).zip(holders(&cluster)) {
+                for (host, (was, is)) in before.into_iter().zip(holders(&cluster)).enumerate() {
                     if was != is {
-                        *last = is;
+                        (last_numbers[host], last[host]) = (number(&cluster, &is), is);
                     }
                 }
                 is_exact &= !is_restored;
             } else {
                 let backup = &backups[random.random_range(0..backups.len())];
+                let is_same_history = backup.table.identity == cluster.table.identity;
                 (cluster, is_restored) = (restore(backup, &cluster), true);
                 let (saved, now) = (holders(backup), holders(&cluster));
                 for host in 0..now.len() {
-                    let must_return = is_exact && saved[host] == last[host];
+                    let is_namesake = number(backup, &saved[host]) != last_numbers[host];
+                    let must_return = is_exact && saved[host] == last[host] && !is_namesake;
+                    if now[host].is_some() {
+                        let was = std::mem::replace(&mut last_numbers[host], number(&cluster, &now[host]));
+                        let can_tell = is_same_history && before[host].is_some();
+                        assert!(was == last_numbers[host] || !can_tell, "seed {seed}: a namesake has {host}");
+                    }
                     assert!(
                         now[host] == last[host] || !must_return && now[host].is_none(),
                         "seed {seed}, step {step}, host {host}: {:?}, {:?}, {:?}",

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr};
 use ferry_protocol::ClusterState;
 use ferry_wire::config::{Backend, Route, Vip};
 use ferry_wire::edge_peer::EdgePeer;
-use ferry_wire::log::Record;
+use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::removal::removed_routes::RemovedRoutes;
 use ferry_wire::sources::Sources;
 use ferry_wire::tenant::Tenant;
@@ -56,10 +56,8 @@ fn forwards_to(cluster: &ClusterState) -> Option<&String> {
 
 /// For each of sixteen hosts on this side: the MAC address that gets its packets, and whether a frame from `mac` passes.
 fn deliveries(cluster: &ClusterState, side: Side, mac: u8) -> Vec<Option<([u8; 6], bool)>> {
-    let (routes, removed) = (
-        ferry_flows::Policy::of(&cluster.table).routes,
-        RemovedRoutes::new(&cluster.table.removed_routes, &cluster.table.config.edge),
-    );
+    let (routes, removed) =
+        (ferry_flows::Policy::of(&cluster.table).routes, RemovedRoutes::new(&cluster.table));
     let vni = cluster.table.config.edge.vni(side);
     let (peer, sources) = ([127, 0, 0, 7].into(), Sources::new(&cluster.table.config.edge, &[]));
     let of_host = |host: IpAddr| {
@@ -151,9 +149,7 @@ fn a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route(
     assert_eq!([1, 7].map(|mac| deliveries(&restored, Side::Tenants, mac)[5].unwrap().1), [true, false]);
 }
 
-// Known issue: journal/bugs/restore-before-finalize.md
 #[test]
-#[should_panic(expected = "the removed tenant's hosts pass")]
 fn a_restore_in_format_7_keeps_a_removed_tenants_hosts_out() {
     let mut lost = ClusterState::new(1, crate::tier::config(""));
     lost.table.format = ferry_wire::format::FIRST_TAGGED;
@@ -166,11 +162,11 @@ fn a_restore_in_format_7_keeps_a_removed_tenants_hosts_out() {
     restored.compare(restored.config(), &lost.table, 0).iter().for_each(|record| restored.apply(record, 0));
     let delivery = deliveries(&restored, Side::Tenants, 7)[5];
     assert!(!delivery.is_some_and(|it| it.1), "the removed tenant's hosts pass");
+    assert!(deliveries(&restored, Side::Tenants, 1)[5].unwrap().1, "the wider route's hosts are refused");
+    assert!(restored.changes_after(restored.table.version - 1).is_none(), "nodes are not sent the routes");
 }
 
-// Known issue: journal/bugs/restored-undone-change.md
 #[test]
-#[should_panic(expected = "the undone change is back")]
 fn a_change_that_waited_only_for_a_peer_and_was_undone_does_not_come_back() {
     let mut backup = founded("");
     let before = vec![vip([198, 51, 100, 1], &[1, 2])];
@@ -180,6 +176,57 @@ fn a_change_that_waited_only_for_a_peer_and_was_undone_does_not_come_back() {
     lost.apply(&Record::Spread, 0);
     edit(&mut lost, |config| config.vips.clone_from(&before));
     assert_eq!(restore(&backup, &lost).config().vips, before, "the undone change is back");
+}
+
+#[test]
+fn a_backup_from_before_the_finalization_brings_back_no_later_holders_address_or_removed_hosts() {
+    let mut lost = ClusterState::new(1, crate::tier::config(""));
+    edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/8", 1).into()]);
+    set(&mut lost, "beta", tenant(1, &["10.0.0.0/24"]));
+    hand_over_address(&mut lost, 0, true);
+    let backup = lost.clone();
+    lost.apply(&Record::Finalized { format: 8 }, 0);
+    set(&mut lost, "beta", None);
+    hand_over_address(&mut lost, 1, false);
+    let once = restore(&backup, &lost);
+    assert!(told(&once).contains("upgrade finalize"));
+    for restored in [&once, &restore(&backup, &once)] {
+        assert_eq!(
+            (forwards_to(restored), deliveries(restored, Side::Tenants, 7)[5].unwrap().1),
+            (None, false)
+        );
+    }
+}
+
+#[test]
+fn the_ports_of_a_lost_tenants_backends_are_taken_over_when_that_tenant_is_added_again() {
+    let (mut lost, mut new) = (founded(""), founded(""));
+    hand_over_address(&mut lost, 0, true);
+    let backend_ports = Predecessor::reported_from(&lost.table).backend_ports;
+    new.apply(&Record::Preceded(Predecessor { backend_ports, ..Predecessor::default() }), 0);
+    set(&mut new, "owner0", tenant(60, &["10.0.0.0/24"]));
+    let id = new.table.config.tenants.get("owner0").map(|it| it.id);
+    let ports = new.table.steered_ports().map(|(port, ..)| (port.0, port.1.to_string()));
+    assert_eq!(Vec::from_iter(ports), [(id, "10.0.0.1:80".into())]);
+}
+
+#[test]
+fn a_later_tenant_of_the_same_name_gets_nothing_of_the_one_in_the_backup() {
+    let mut backup = founded("");
+    hand_over_address(&mut backup, 0, true);
+    let owner = |public| tenant(60, &["10.0.0.0/24"]).map(|it| Tenant { public, ..it });
+    set(&mut backup, "owner0", owner(vec![OWN]));
+    for public in [vec![], vec![OWN]] {
+        let mut lost = backup.clone();
+        edit(&mut lost, |config| config.vips.clear());
+        set(&mut lost, "owner0", None);
+        set(&mut lost, "owner0", owner(public));
+        let once = restore(&backup, &lost);
+        for restored in [&once, &restore(&backup, &once)] {
+            assert_eq!(restored.config().tenants.get("owner0").unwrap().tenant.routes, []);
+        }
+        assert_eq!(restore(&lost, &once).config().tenants.get("owner0").unwrap().tenant.routes.len(), 1);
+    }
 }
 
 /// Changes a tenant's routes, hands an address over, or begins a change of the backends' routes and the VIPs.

@@ -2,17 +2,27 @@
 //!
 //! Only a client's slot knows of such a stream, and a failover loses that. So until a port is logged as quiet, a successor must
 //! take all that it goes on sending for streams, and refuse it.
+//!
+//! The table forgets the oldest of these ports when it has too many. So one that still has flows is logged again in good time.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{SocketAddr, SocketAddrV4};
+use std::time::Duration;
 
 use ferry_wire::Time;
 use ferry_wire::config::{FormerPort, PortRole, VipProtocol};
 use ferry_wire::log::Record;
 use ferry_wire::table::{RoutingTable, Version};
 
+/// A port that has flows is logged again once so many without any are newer than it.
+const MOST_NEWER_PORTS: usize = 256;
+const RENEW_EVERY: Duration = Duration::from_secs(20);
+
 #[derive(Default)]
 pub struct FormerPorts {
+    /// The draining backends that workers have reported since the last renewal.
+    pub with_flows: BTreeSet<SocketAddr>,
+    renew_at: Time,
     /// For each port that is not yet quiet, when this leader saw it leave or last heard of it. `NEVER` stands for the next decision.
     silent_since: BTreeMap<FormerPort, Time>,
     /// The configuration that they were read from.
@@ -29,6 +39,10 @@ impl FormerPorts {
     }
 
     pub fn decide(&mut self, now: Time, table: &RoutingTable, records: &mut Vec<Record>) {
+        if !self.with_flows.is_empty() && now >= self.renew_at {
+            self.renew_at = now + RENEW_EVERY;
+            records.extend(self.renew(table));
+        }
         if std::mem::replace(&mut self.read_in, table.configured) != table.configured {
             self.read(table);
         } else if now < self.look_at {
@@ -47,6 +61,18 @@ impl FormerPorts {
         self.look_at = self.silent_since.values().min().map_or(Time::NEVER, |&since| since + wait);
     }
 
+    /// The record makes its ports the newest, and says of each whether it is quiet. These stay as they are.
+    fn renew(&mut self, table: &RoutingTable) -> Option<Record> {
+        let (with_flows, mut newer) = (std::mem::take(&mut self.with_flows), 0);
+        let draining = table.former_ports.iter().rev().filter(|it| it.2.is_some()).copied();
+        let old = Vec::from_iter(draining.filter(|it| {
+            let has_flows = with_flows.contains(&it.0.1);
+            newer += usize::from(!has_flows);
+            has_flows && newer > MOST_NEWER_PORTS
+        }));
+        (!old.is_empty()).then_some(Record::PortsQuiet(old))
+    }
+
     /// A port that still serves some VIP can get new clients. IPv6 is never translated.
     fn read(&mut self, table: &RoutingTable) {
         let serving = table
@@ -63,8 +89,7 @@ impl FormerPorts {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
+    use ferry_wire::config::Backend;
     use ferry_wire::table::Change;
     use ferry_wire::{Config, ConfigFile, VERSION};
 
@@ -93,6 +118,30 @@ mod tests {
             true
         };
         (0..2000).filter(step).collect()
+    }
+
+    #[test]
+    fn a_backend_that_has_flows_outlasts_any_number_of_later_ones_that_have_none() {
+        let mut config = toml::from_str::<ConfigFile>(FORWARD).unwrap().resolve([1, 2]).unwrap();
+        let (mut table, mut watch) = (RoutingTable::new(0, config.clone()), FormerPorts::default());
+        table.format = VERSION;
+        let first = config.vips[0].backends[0];
+        for round in 0..20 {
+            let backend = |port| Backend::new(([10, 1, 0, round], port).into(), 1);
+            config.vips[0].backends = (1..1000).map(backend).collect();
+            table.apply(&Change::Configured { config: config.clone().into() });
+            assert!(
+                table.former_ports.iter().any(|it| it.0.1 == first.address),
+                "it is forgotten in round {round}"
+            );
+            watch.with_flows.extend(table.has_many_left_out().then_some(first.address));
+            let mut records = Vec::new();
+            watch.decide(Time::ZERO + RENEW_EVERY * round.into(), &table, &mut records);
+            for record in records {
+                let Record::PortsQuiet(ports) = record else { unreachable!() };
+                table.apply(&Change::FormerPorts(ports));
+            }
+        }
     }
 
     #[test]

@@ -29,6 +29,7 @@ impl ClusterState {
             None => self.table.config.hosts_lost_by(&changes),
         };
         self.change(Change::Tenants { changes, removals });
+        self.adopt_added_tenants_ports();
         self.revisions.for_switches = self.table.version;
 
         // The two then share every other tenant, so a comparison reads none.
@@ -69,11 +70,11 @@ impl ClusterState {
     }
 
     /// If some of a tenant's hosts get a next hop that a switch would turn away: the tenant with their old routes, and with
-    /// that next hop among its peers.
+    /// that next hop announced for them.
     fn with_old_next_hops(&self, name: &str, tenant: &Tenant) -> Option<Tenant> {
         let was =
             self.table.config.tenants.get(name).map(|it| &it.tenant).filter(|it| it.vni == tenant.vni)?;
-        // While its last change waits, its peers are among what the switches may lack.
+        // While its last change waits, the switches may lack its peers.
         let is_waiting = self.config().tenants.get(name).is_none_or(|it| it.tenant != *was);
         let peers = if is_waiting { &[][..] } else { &was.peers };
         let edge_peers =
@@ -85,35 +86,44 @@ impl ClusterState {
             |route: &TenantRoute| BTreeSet::from_iter(route.via.iter().map(|hop| hop.ip().to_canonical()));
 
         let old_routes: BTreeMap<_, _> = was.routes.iter().map(|it| (it.prefix.trunc(), it)).collect();
-        let (mut interim, mut announced) = (tenant.clone(), BTreeSet::new());
+        let (mut interim, mut announced) = (tenant.clone(), BTreeMap::<_, Vec<_>>::new());
         let others = LazyCell::new(|| self.others_ranges(name, tenant.vni));
-        for route in &mut interim.routes {
+        let may_be_anothers = |prefix, old: &TenantRoute| {
+            let mut behind = others.get(&prefix).into_iter().flatten();
+            behind.any(|senders| senders.is_none_or(|it| hops(old).iter().any(|hop| it.contains(hop))))
+        };
+        for (position, route) in (0..).zip(&mut interim.routes) {
             let wider = std::iter::successors(Some(route.prefix.trunc()), |prefix| prefix.supernet());
             if let Some(&old) = wider.clone().find_map(|prefix| old_routes.get(&prefix))
                 && !hops(route).difference(&hops(old)).all(|&hop| is_peer(hop))
                 // Behind the old next hop, those addresses may be another customer's hosts.
-                && !wider.take_while(|&it| it != old.prefix.trunc()).any(|it| others.contains(&it))
+                && !wider.take_while(|&it| it != old.prefix.trunc()).any(|it| may_be_anothers(it, old))
             {
-                announced.extend(hops(route));
+                hops(route).into_iter().for_each(|hop| announced.entry(hop).or_default().push(position));
                 *route = TenantRoute { prefix: route.prefix, ..old.clone() };
             }
         }
-        announced.iter().for_each(|&hop| interim.peers.push(hop.into()));
-        (!announced.is_empty()).then_some(interim)
+        interim.announced = announced.into_iter().collect();
+        (!interim.announced.is_empty()).then_some(interim)
     }
 
-    /// The prefixes in a VNI that any other customer has, or is remembered to have had.
-    fn others_ranges(&self, name: &str, vni: u32) -> BTreeSet<IpNet> {
+    /// The prefixes in a VNI that any other customer has, each with None, and those that one has had, each with the senders
+    /// that it may still be behind.
+    fn others_ranges(&self, name: &str, vni: u32) -> BTreeMap<IpNet, Vec<Option<IpNet>>> {
         let Config { tenants, edge, .. } = &self.table.config;
         let named = tenants.iter().filter(|it| it.tenant.vni == vni && it.name != name);
         let unnamed = edge.routes.iter().filter(|it| edge.vni(it.side) == vni).map(|it| it.prefix);
         let own = tenants.get(name).map(|it| it.id);
         let removed = self.table.removed_routes.iter();
-        let removed = removed.filter_map(|&RemovedRoute(of, prefix, _, tenant, ..)| {
-            (of == vni && tenant != own).then_some(prefix)
+        let removed = removed.filter_map(|route @ &RemovedRoute(of, prefix, _, tenant, ..)| {
+            (of == vni && tenant != own).then_some((prefix, Some(route.senders()?)))
         });
-        let all = named.flat_map(|it| &it.tenant.routes).map(|it| it.prefix).chain(unnamed).chain(removed);
-        all.map(|prefix| prefix.trunc()).collect()
+        let present = named.flat_map(|it| &it.tenant.routes).map(|it| it.prefix).chain(unnamed);
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (prefix, senders) in present.map(|prefix| (prefix, None)).chain(removed) {
+            all.entry(prefix.trunc()).or_default().push(senders);
+        }
+        all
     }
 
     /// The own addresses that a tenant has now and that go to nobody else, if some switch lacks all that it could use instead.
