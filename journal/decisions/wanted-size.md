@@ -61,4 +61,4 @@ It left three things as they were.
 - A third change of VNIs is refused at once while a dead switch lacks the second, with `ferry forget` named. That switch could deliver one side's packets as another's, even from its socket's backlog.
 - A restored tier waits for every switch of the lost log, or for `ferry forget`. The backup's voters may be out of date, so no majority of them shows that the old leases are over.
 
-With the retries, a relay in `detours.rs` held 116 slots in one seed of six, where one operation leaves it 108 at most. The race now bounds that too, by an even share.
+With the retries, a relay in `detours.rs` held 116 slots in one seed of six, where one operation leaves it 108 at most. That is [mended](../bugs/relay-fills.md).

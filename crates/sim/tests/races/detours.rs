@@ -23,7 +23,11 @@ fn slots_go_by_way_of_a_third_worker_between_two_that_cannot_complete_a_move() {
 /// Only A has slots to give. The other five are all tried as relays, and none does better.
 #[test]
 fn a_destination_that_nobody_reaches_sets_off_few_moves_and_fills_no_relay() {
-    let mut script = Script::silent(Setup { threads: vec![1; 7], ..Setup::plain(700) }, 0);
+    [0, 2, 5, 12].into_iter().for_each(scale_to_a_destination_that_nobody_reaches);
+}
+
+fn scale_to_a_destination_that_nobody_reaches(seed: u64) {
+    let mut script = Script::silent(Setup { threads: vec![1; 7], ..Setup::plain(700) }, seed);
     script.now(&[worker(6)], cut(&[0, 1, 2, 3, 4, 5].map(worker)), s(200)).begin(Goal::Scale(7));
     assert!((0..900).any(|_| script.wait(ms(100)).outcome().is_some()));
     let operation = script.world.cluster().operations[1].clone();
@@ -31,10 +35,10 @@ fn a_destination_that_nobody_reaches_sets_off_few_moves_and_fills_no_relay() {
     // After three aborts, a move has 8 slots.
     assert_eq!(operation.slots_moved, 500 + 3 * 8);
     assert!(holdings(&script)[1..].iter().all(|&slots| slots <= 108));
-    // The tier tries again once each try has given up. Six sources now have slots to give, each by three relays at most.
+    // The tier tries again, but only once each try has given up.
     let retries =
         Vec::from_iter(script.wait(s(60)).world.cluster().operations.range(2..).map(|it| it.slots_moved));
-    assert!(retries.len() <= 2 && retries.iter().all(|&slots| slots <= 6 * 3 * 8), "{retries:?}");
-    assert!(holdings(&script)[1..].iter().all(|&slots| slots <= 700 / 6), "the retries filled a relay");
+    assert!(retries.len() <= 2 && retries.iter().all(|&slots| slots <= 6 * 8), "{retries:?}");
+    assert!(holdings(&script)[1..].iter().all(|&slots| slots <= 108), "the retries filled a relay");
     script.end();
 }

@@ -396,8 +396,22 @@ impl Plan {
                 && !self.objections.contains_key(&worker.worker.instance())
                 && detector.cut_off(now, worker, &timing).is_none()
         };
-        let relay = detours.relay([leg.source, leg.destination], self.workers.iter().copied().filter(is_fit));
-        Some(relay.unwrap_or(leg.destination))
+        // What the destination never takes stays with the last relay, so those with least to pass on go first. Slots that
+        // have left their source are in no hurry, and wait for one with nothing.
+        let mut relays = Vec::from_iter(self.workers.iter().copied().filter(is_fit));
+        relays.retain(|&relay| leg.relays == 0 || self.surplus(relay) == 0);
+        relays.sort_by_cached_key(|&relay| self.surplus(relay));
+        Some(detours.relay([leg.source, leg.destination], relays.into_iter()).unwrap_or(leg.destination))
+    }
+
+    /// How many slots a worker has, or is being given, that are meant for another.
+    fn surplus(&self, worker: Owner) -> usize {
+        let of_leg = |leg: &Leg| match leg.open {
+            _ if leg.source == worker => leg.slots.len(),
+            Some(Open { to, count, .. }) if to == worker && to != leg.destination => count,
+            _ => 0,
+        };
+        self.legs.iter().map(of_leg).sum()
     }
 }
 
