@@ -1,10 +1,19 @@
 +++
-status = "mended"
+status = "open"
+severity = "low"
+harm = "lost packets"
+summary = "A tier that has kept a very small retransmit buffer from an old release can drop packets in a move."
+breaks = ["B15"]
+when = "A tier or a backup from before format 7 has a `limits.switch_store_total` of 512 KiB or less, which a file may no longer set. A slot of about 500 Mbit/s moves, and a datagram takes about a millisecond between its switch and its worker, which share a host."
+effect = "The move aborts too late, and the switch drops packets: 156 in the worst run."
+remedy = "Set `limits.switch_store_total` to 32 MiB or more, and `limits.switch_store` to 4 MiB or more."
 +++
 
 # late-abort: a hold's abort came too late for a small store, and the switch dropped packets
 
-Mended by refusing a `limits.switch_store_total` of under 32 MiB, and a `limits.switch_store` of under 4 MiB. The drops needed a fifth of the total to arrive while one datagram crossed the host, which at that size takes over 50 Gbit/s in one slot. A tier that already runs with less keeps it, and the bug.
+Mended for new tiers, by refusing a `limits.switch_store_total` of under 32 MiB, and a `limits.switch_store` of under 4 MiB. The drops needed a fifth of the total to arrive while one datagram crossed the host, which at that size takes over 50 Gbit/s in one slot. A tier that already runs with less keeps it, and the bug.
+It was once counted as mended, with its test's buffer enlarged. With the old buffer, the moves at 0.9, 1.2, 1.4 and 1.6 ms drop 0, 0, 3 and 156 packets, and none is dropped without a move.
+To raise such a tier's limits unasked was considered, and not built: a switch would take more memory than its operator allowed.
 
 ## How it showed
 In the simulator, with a `switch_store` of 128 KiB, one flow of 65 MB/s and 500 µs or more between nodes. The first hold overfilled the store. Without a move nothing was dropped.
@@ -29,6 +38,8 @@ A worker's share can exceed `switch_store` while it has packets set aside or tak
 If one round trip of a link's traffic is over three eighths of its share, the worker's holds abort as `buffer`, those of quiet slots too. By default that takes 192 MiB. See [heavy-slot](heavy-slot.md).
 
 ## Tests
+Expected to fail: `nor_at_any_distance_in_a_tier_that_has_kept_a_small_buffer` in `crates/sim/tests/races/packets.rs`.
+
 `a_hold_drops_nothing_though_its_abort_has_far_to_go` in `crates/sim/tests/races/packets.rs`. `nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share` tests the call in the ring. `nor_if_the_datagram_that_wakes_the_worker_takes_as_long` now runs with the least buffers that are allowed. The refusal is `a_retransmit_buffer_too_small_for_a_move_is_refused_unless_the_tier_has_it_already` in `crates/wire/tests/config.rs`.
 `nor_does_a_move_that_completes_while_its_abort_is_on_the_way` is beside them, and `a_worker_that_only_stalls_borrows_nothing`. All but the last count drops themselves, since the checker excuses them once half a store comes in a round trip. It was not run on the shipped program.
 

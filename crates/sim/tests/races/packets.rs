@@ -86,14 +86,23 @@ fn a_slot_moves_though_it_fills_half_a_store_in_every_hold() {
 }
 
 /// The flow carries 65 MB/s, so from 500 µs on half a store arrives while the worker is being told to abort.
-fn abort_from_afar(total_kib: u64, latency_us: u64, rings: Option<Rings>) {
+fn ready_to_abort_from_afar(total_kib: u64, latency_us: u64, rings: Option<Rings>) -> Script {
     let mut setup = Setup { latency: us(latency_us), rings, ..Setup::plain(2) };
     setup.config.limits.switch_store = ByteSize::kib(128);
     setup.config.limits.switch_store_total = ByteSize::kib(total_kib);
     let mut script = Script::silent(setup, 0);
     script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
-    let dropped = |script: &Script| SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
-    let before = dropped(script.distance(A, ms(10)).wait(s(1)));
+    script.distance(A, ms(10)).wait(s(1));
+    script
+}
+
+fn dropped(script: &Script) -> u64 {
+    SWITCHES.iter().map(|&switch| script.counter(switch, "dropped_total")).sum()
+}
+
+fn abort_from_afar(total_kib: u64, latency_us: u64, rings: Option<Rings>) {
+    let mut script = ready_to_abort_from_afar(total_kib, latency_us, rings);
+    let before = dropped(&script);
     script.begin(Goal::Drain(InstanceId(0))).flood(20_000);
     assert!(script.reached(Branch::AbortedForBuffer));
     assert_eq!(
@@ -118,6 +127,24 @@ fn nor_does_it_on_rings_if_a_round_trip_all_but_fills_the_workers_share() {
     abort_from_afar(256, 800, Some(Rings::PLAIN));
 }
 
+// Known issue: journal/bugs/late-abort.md
+#[test]
+#[should_panic(expected = "the moves have cost packets")]
+fn nor_at_any_distance_in_a_tier_that_has_kept_a_small_buffer() {
+    let dropped = [900, 1200, 1400, 1600].map(|latency_us| {
+        let mut script = ready_to_abort_from_afar(256, latency_us, Some(Rings::PLAIN));
+        let before = dropped(&script);
+        script.begin(Goal::Drain(InstanceId(0)));
+        for _ in 0..20_000 {
+            script.world.traffic.flood(SlotId(1));
+            assert!(script.run_on(us(20)).iter().all(|it| it.promise == ferry_sim::Promise::NothingLost));
+        }
+        dropped(&script) - before
+    });
+    assert!(dropped.iter().all(|&it| it <= 156), "it has become worse: {dropped:?}");
+    assert_eq!(dropped, [0; 4], "the moves have cost packets");
+}
+
 /// Buffers of 128 and 256 KiB drop packets at these distances, and so are refused. These are the least that are allowed,
 /// and the next hop is far enough for a hold to fill them.
 #[test]
@@ -128,7 +155,6 @@ fn nor_if_the_datagram_that_wakes_the_worker_takes_as_long() {
         setup.config.limits.switch_store_total = ByteSize::mib(32);
         let mut script = Script::silent(setup, 0);
         script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
-        let dropped = |script: &Script| SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
         let before = dropped(script.distance(A, ms(28)).wait(s(1)));
         script.begin(Goal::Drain(InstanceId(0)));
         let flood =
