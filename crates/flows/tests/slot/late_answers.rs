@@ -166,3 +166,29 @@ fn successors_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_
     }
     assert!(open_64_000(&mut owner, 100_000).len() > 39_000 && !must_wait(&owner));
 }
+
+/// How many lookups pass in the 100 s after a quarantine, of 1,000 a second that are each answered at once.
+fn lookups_that_pass(mut tier: Tier) -> usize {
+    tier.wait(Duration::from_secs(10));
+    let passes = |&n: &u32| {
+        tier.wait(Duration::from_millis(1));
+        if n.is_multiple_of(100) {
+            tier.expire();
+        }
+        let query = packet(nth_of_many(TENANT, n), RESOLVER, Transport::Udp, &dns(n as u16, false));
+        let (Verdict::Forward(_), out) = tier.send(Tenants, &query) else { return false };
+        let answer = packet(RESOLVER, Seen::read(&out).source, Transport::Udp, &dns(n as u16, true));
+        matches!(tier.send(Outside, &answer).0, Verdict::Forward(_))
+    };
+    (0..100_000).filter(passes).count()
+}
+
+// Known issue: journal/bugs/few-lookups-after-failover.md
+#[test]
+#[should_panic(expected = "a successor took only")]
+fn a_successor_carries_as_many_lookups_as_a_first_owner() {
+    assert_eq!(lookups_that_pass(Tier::new(&shipped())), 100_000);
+    let passed = lookups_that_pass(Tier::successor(&shipped()));
+    assert!(passed >= 40_000, "it has become worse: {passed}");
+    assert!(passed == 100_000, "a successor took only {passed}");
+}

@@ -176,6 +176,27 @@ fn pairing_gives_way_so_that_nothing_is_refused_until_the_pool_is_nearly_full() 
     }
 }
 
+/// How many flows a thousand hosts open, in a pool of 256,000 ports, before one of them gets a second address.
+fn flows_until_unpaired(slots: u32) -> u32 {
+    let mut tier = Tier::new(&with_addresses(slots, 4));
+    let mut address =
+        |n| open(&mut tier, Side::Tenants, syn(nth_of_many(TENANT, n), nth(SERVER, n))).unwrap();
+    let first = Vec::from_iter((0..1000).map(&mut address));
+    (1000..256_000).find(|&n| address(n) != first[n as usize % 1000]).unwrap_or(256_000)
+}
+
+// Known issue: journal/bugs/unpaired-early.md
+#[test]
+#[should_panic(expected = "a host got a second address")]
+fn hosts_keep_to_their_addresses_until_the_pool_is_three_quarters_full() {
+    let flows = [128, 512, 2048].map(flows_until_unpaired);
+    assert!(
+        flows.iter().zip([191_000, 137_000, 56_900]).all(|(&now, least)| now >= least),
+        "it has become worse: {flows:?}"
+    );
+    assert!(flows.iter().all(|&it| it > 192_000), "a host got a second address after {flows:?} flows");
+}
+
 #[test]
 fn a_flow_whose_tenants_removal_was_missed_is_not_logged_as_the_default_tenants() {
     let mut tier = Tier::new(&with_tenants(config(1), Tenant::default()));
