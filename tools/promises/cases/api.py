@@ -100,6 +100,7 @@ def tells():
     """The metrics that the documents name, `ferry flow` and `ferry audit`."""
     documents = "".join(path.read_text() for path in [ROOT / "deploy/alerts.yml", *ROOT.glob("docs/*.md")])
     named = {re.sub("_(count|bucket)$", "", name) for name in re.findall(r"ferry_[a-z_]*[a-z]\b", documents)}
+    named.discard("ferry_switch")  # the name of a template in BIRD's configuration
     with Tier(env={"FERRY_NAT_LOG": "nat"}) as t:
         for line in "autoscale --min 2 --max 3", "scale 3", "scale 2":
             t.ferry(line)

@@ -12,7 +12,7 @@ def dns_after_a_death(t):
     t.signal("KILL", "instance-0")
     began = now()
     for n in range(1, 2000):
-        t.send(TENANTS, udp(tenant(n), DNS, n))
+        t.send(TENANTS, udp(tenant(n), DNS, message(53, n)))
         sleep(0.005)
     return [s.at - began for s in t.seen if s.proto == ICMP]
 
@@ -64,9 +64,13 @@ def heir_classes():
     def outsider(lot, n):
         return f"11.{lot}.{n >> 8}.{n & 255}", 9
 
+    def lookup(n):
+        return udp(tenant(n), ("198.18.0.5", 53), message(53, n))
+
     kinds = {  # the first flow's client, where its packets go, and the nth flow's packet
         "udp": ("10.0.0.1:5000 198.18.0.1:443", SERVER[0], lambda n: (TENANTS, udp(tenant(n), SERVER))),
-        "dns": ("10.0.0.1:5000 198.18.0.2:53", DNS[0], lambda n: (TENANTS, udp(tenant(n), DNS))),
+        "to port 53": ("10.0.0.1:5000 198.18.0.2:53", DNS[0], lambda n: (TENANTS, udp(tenant(n), DNS))),
+        "dns": ("10.0.0.1:5000 198.18.0.5:53", "198.18.0.5", lambda n: (TENANTS, lookup(n))),
         "from port 53": ("10.0.0.1:53", "198.18.0.3", lambda n: (TENANTS, udp((tenant(n)[0], 53), ("198.18.0.3", 99)))),
         "echo": ("10.0.0.1:7", "198.18.0.4", lambda n: (TENANTS, echo(tenant(n)[0], "198.18.0.4", 7, n))),
         "VIP at 53": ("11.0.0.1:9", "172.16.0.1", lambda n: (OUTSIDE, udp(outsider(0, n), ("198.51.100.2", 53)))),
@@ -107,8 +111,9 @@ def dns_socket(with_leader: bool = False) -> None:
     with Tier(instances=1) as t:
         old = range(1, 501)
         require([look_up(old) for _ in range(4)] == [500] * 4, "the first lookups did not all pass")
-        coordinators = [name for name in t.pids if name.startswith("coordinator")]
-        t.signal("KILL", "instance-0", *(it for it in coordinators if with_leader and "_leading 1" in t.page(it)))
+        leaders = [it for it in COORDINATORS if with_leader and "_leading 1" in t.page(it)[1]]
+        require(len(leaders) == with_leader, f"these lead: {leaders}")
+        t.signal("KILL", "instance-0", *leaders)
         sleep(18 if with_leader else 12)
         require(look_up(range(1001, 1501)) == 500, "new sockets are still refused")
         remapped = look_up(old)

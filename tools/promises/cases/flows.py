@@ -7,7 +7,7 @@ import socket
 from rig import *
 
 
-@case("timeouts", "B2 D5", 50)
+@case("timeouts", "B2 D5", 60)
 def timeouts():
     """Each kind of flow lives for its timeout and no longer."""
     settings = 'timeouts = { udp = "6s", dns_ntp = "3s", icmp = "4s", tcp_established = "8s", tcp_transitory = "5s" }'
@@ -29,10 +29,13 @@ def timeouts():
             f"{name}: of 50 replies, {early} pass 0.5 s before the timeout, and {late} pass 2 s after it",
         )
 
-    def answered(numbers, server):
-        mappings = t.ask(numbers, server)
-        t.answer(mappings, server)
+    def answered(numbers, server, plain=False):
+        mappings = t.ask(numbers, server, plain)
+        t.answer(mappings, server, plain)
         return mappings
+
+    def answer_of(server):
+        return lambda n, public: udp(server, public, message(server[1], n, True))
 
     def ping():
         return {
@@ -41,9 +44,10 @@ def timeouts():
 
     with Tier(settings) as t, t.rescaling():
         life("udp", 6, lambda: t.ask(range(1, 101)), lambda n, public: udp(SERVER, public, n))
-        life("unanswered dns", 6, lambda: t.ask(range(701, 801), DNS), lambda n, public: udp(DNS, public, n))
-        life("dns", 3, lambda: answered(range(101, 201), DNS), lambda n, public: udp(DNS, public, n))
-        life("ntp", 3, lambda: answered(range(601, 701), ntp), lambda n, public: udp(ntp, public, n))
+        life("unanswered dns", 6, lambda: t.ask(range(701, 801), DNS), answer_of(DNS))
+        life("dns", 3, lambda: answered(range(101, 201), DNS), answer_of(DNS))
+        life("ntp", 3, lambda: answered(range(601, 701), ntp), answer_of(ntp))
+        life("other udp at 53", 6, lambda: answered(range(801, 901), DNS, True), lambda n, public: udp(DNS, public, n))
         life("echo", 4, ping, lambda n, public: echo_reply(SERVER[0], *public, n))
         life("tcp", 8, lambda: t.connect(range(301, 401)), lambda n, public: tcp(SERVER, public, ACK, 5000, 1000))
         life(
@@ -52,12 +56,13 @@ def timeouts():
 
 
 @case("dns-timeout", "D5", 10, "dns-timeout", SLEEPS)
-def dns_timeout():
+@case("dns-timeout:plain", "D5", 10, "dns-timeout", SLEEPS, plain=True)
+def dns_timeout(plain: bool = False) -> None:
     """UDP to port 53 times out after `dns_ntp`, also if that is longer than `udp`."""
     with Tier('timeouts = { udp = "3s", dns_ntp = "10s" }') as t:
-        queries = t.ask(range(1, 101), DNS)
+        queries = t.ask(range(1, 101), DNS, plain)
         sleep(5)
-        right = t.answer(queries, DNS)[0]
+        right = t.answer(queries, DNS, plain)[0]
         expect(right == 100, f"{right} of 100 answers pass after 5 s")
 
 
@@ -89,15 +94,16 @@ def lowered():
 @case("listener:defaults", "B6 D6", 135, "listener-remap", SLEEPS, settings="", turns=250)
 @case("listener:dns", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=DNS)
 @case("listener:ntp", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=(DNS[0], 123))
-def listener(settings, turns, remote=SERVER):
+@case("listener:plain", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=DNS, plain=True)
+def listener(settings, turns, remote=SERVER, plain=False):
     """A UDP flow whose server goes on sending is not cut, and keeps its mapping."""
     with Tier(settings) as t:
-        flows = t.ask(range(1, 101), remote)
+        flows = t.ask(range(1, 101), remote, plain)
         balanced = t.burst(OUTSIDE, (udp((f"11.0.0.{n}", 9), VIP) for n in range(100)))
         for _ in range(turns):
-            t.answer(flows, remote)
+            t.answer(flows, remote, plain)
             t.burst(BACKENDS, (udp(s.dst, s.src) for s in balanced), wait=0.35)
-        again = t.ask(flows, remote, wait=1)
+        again = t.ask(flows, remote, plain, wait=1)
         changed = sum(again.get(n) != flows[n] for n in flows)
         heard = sum(s.proto == UDP and s.src in (remote, VIP) for s in t.seen)
         expect(len(flows) == 100 and not changed, f"{changed} of {len(flows)} mappings changed")

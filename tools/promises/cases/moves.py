@@ -109,11 +109,14 @@ def order_across_switches(delay, settings):
 
 @case("slow-hop:mute", "D30 D31", 25, load=ALONE, delay=lambda via: None)
 @case("slow-hop:late", "D30 D31", 25, load=ALONE, delay=lambda via: 0.1)
-def slow_hop(delay):
-    """A next hop that is known to answer pings late or never aborts no move, and is reported."""
+@case("slow-hop:just-mute", "D30 D31", 10, load=ALONE, delay=lambda via: None, since=0)
+@case("slow-hop:just-late", "D30 D31", 10, load=ALONE, delay=lambda via: 0.1, since=0)
+@case("slow-hop:uneven", "D30 D31", 10, load=ALONE, delay=lambda via: 0.1 * random.random(), since=0)
+def slow_hop(delay, since=15):
+    """A next hop that answers pings late or never aborts no move, and is reported."""
     with Tier() as t:
         t.hop.delay = delay
-        sleep(15)  # until the probes have shown it
+        sleep(since)  # after 15 s the probes have shown it
         with t.rescaling() as scales:
             began = now()
             while now() < began + 5:

@@ -206,30 +206,46 @@ def leaderless_switch():
             expect(got == 200, f"5 s later, {got} of 200 packets pass through it")
 
 
-@case("upgrade", "D69 D74 D78", 50, load=SLEEPS, needs_old=True)
+def expect_shut_out(t: Tier, flows: dict, program: str) -> None:
+    """One of two instances is restarted with a program that lacks the tier's format, and the other is told to stop."""
+    t.signal("TERM", "instance-0")
+    require(eventually(lambda: not t.is_alive("instance-0"), 20), "the instance does not leave")
+    t.output("instance-0").write_text("")
+    t.start("instance-0", program=program)
+    expect(not eventually(lambda: t.is_ready("instance-0"), 10), "an instance of other formats does not join", "D74")
+    expect("format" in t.output("instance-0").read_text(), "and its log speaks of formats", "D69")
+    t.signal("TERM", "instance-1")
+    sleep(10)
+    expect(t.ask(flows) == flows, "the last instance keeps serving after SIGTERM", "D69")
+
+
+@case("upgrade", "D69 D74 D78 D104", 70, load=SLEEPS, needs_old=True)
 def upgrade():
-    """An upgrade from a program of older formats is refused before it harms a flow. Its backup can be restored."""
+    """A program that lacks the tier's format is refused before it harms a flow. The old backup can be restored.
+
+    Before format 7 that is the new program. From then on it is the old one, once the upgrade is finalized."""
     new, etcd = os.environ["FERRY"], {"FERRY_ETCD": os.environ["FERRY_ETCD"]}
     with Tier(spares=0, program=os.environ["OLD_FERRY"], env={"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}) as t:
         flows = t.ask(range(1, 201))
         require(len(flows) == 200 and t.on_log("backup old")[0] == 0, "the old tier does not work")
 
-        code, said = t.ferry("roll --join-within 5s --restart", "touch restarted", program=new)
-        expect(
-            code == 2 and not (t.dir / "restarted").exists() and "format" in said,
-            f"the new `roll`: {code} {said}",
-            "D69",
-        )
-
-        t.signal("TERM", "instance-0")
-        require(eventually(lambda: not t.is_alive("instance-0"), 20), "the old instance does not leave")
-        t.output("instance-0").write_text("")
-        t.start("instance-0", program=new)
-        expect(not eventually(lambda: t.is_ready("instance-0"), 10), "a new instance does not join", "D74")
-        expect("format" in t.output("instance-0").read_text(), "and its log speaks of formats", "D69")
-        t.signal("TERM", "instance-1")
-        sleep(10)
-        expect(t.ask(flows) == flows, "the last old instance keeps serving after SIGTERM", "D69")
+        if t.json("status").get("format", 0) < 7:
+            code, said = t.ferry("roll --join-within 5s --restart", "touch restarted", program=new)
+            expect(
+                code == 2 and not (t.dir / "restarted").exists() and "format" in said,
+                f"the new `roll`: {code} {said}",
+                "D69",
+            )
+            expect_shut_out(t, flows, new)
+        else:
+            for name in [*COORDINATORS, *SWITCHES, "instance-0", "instance-1"]:
+                t.signal("TERM", name)
+                require(eventually(lambda: not t.is_alive(name), 60), f"the old {name} does not leave")
+                t.start(name, program=new)
+                expect(eventually(lambda: t.is_ready(name)), f"whether the new {name} joins", "D104")
+            expect(eventually(lambda: t.ferry("upgrade finalize", program=new)[0] == 0), "it is finalized", "D104")
+            expect(t.ask(flows) == flows, "whether every flow has kept its mapping", "D104")
+            expect_shut_out(t, flows, t.program)
 
         t.kill(*LOGS, *COORDINATORS)
         for name in LOGS:

@@ -7,7 +7,7 @@ import socket
 import struct
 import threading
 
-from .packets import ACK, ICMP, RST, SYN, TCP, UDP, icmp, tcp
+from .packets import ACK, DOMAIN, ICMP, RST, SYN, TCP, UDP, icmp, tcp
 
 SO_RCVBUFFORCE, SO_TIMESTAMPNS = 33, 35
 
@@ -32,7 +32,7 @@ class Seen(collections.namedtuple("Seen", "at hop via vni proto src dst flags se
 
     @property
     def number(self):
-        return int.from_bytes(self.data[:4], "big")
+        return int.from_bytes(self.data[13:17] if self.data[17:24] == DOMAIN else self.data[:4], "big")
 
     @property
     def delay(self):

@@ -8,6 +8,7 @@ ICMP, TCP, UDP = 1, 6, 17
 FIN, SYN, RST, ACK = 1, 2, 4, 16
 PUBLIC, VIP = "203.0.113.1", ("198.51.100.1", 80)
 SERVER, DNS = ("198.18.0.1", 443), ("198.18.0.2", 53)
+DOMAIN = b"\5ferry\0"
 
 
 def tenant(n):
@@ -30,6 +31,17 @@ def udp(src, dst, data=b"", **more):
     """If `data` is a number, it is what `Seen.number` will give."""
     data = data if isinstance(data, bytes) else struct.pack("!I", data)
     return ip(UDP, src[0], dst[0], struct.pack("!HHHH", src[1], dst[1], 8 + len(data), 0) + data, **more)
+
+
+def message(port: int, n: int, is_answer: bool = False) -> bytes | int:
+    """A datagram's data, for which `Seen.number` will give `n`. At port 53 it is DNS, and at port 123 it is NTP."""
+    name = struct.pack("!BI", 4, n) + DOMAIN
+    if port == 53:
+        return struct.pack("!6H", n % 2**16, 0x8180 if is_answer else 0x100, 1, 0, 0, 0) + name + b"\0\1\0\1"
+    if port == 123:  # The name fills the reference ID and timestamp. The answer's origin is the query's transmit time.
+        times = (n, 0, 0) if is_answer else (0, 0, n)
+        return bytes([0x24 if is_answer else 0x23]) + bytes(11) + name + struct.pack("!3Q", *times)
+    return n
 
 
 def tcp(src, dst, flags, seq, ack=0, data=b"", window=65535):

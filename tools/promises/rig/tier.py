@@ -282,14 +282,18 @@ class Tier(Nodes):
         time.sleep(wait)
         return self.seen[first:]
 
-    def ask(self, numbers, remote=SERVER, **how):
-        """Each of these tenants sends its number by UDP. Returns their public addresses."""
-        out = self.burst(TENANTS, (udp(tenant(n), remote, n) for n in numbers), **how)
+    def ask(self, numbers, remote=SERVER, plain=False, **how):
+        """Each of these tenants sends its number by UDP. Returns their public addresses.
+
+        They speak DNS to port 53 and NTP to port 123, unless it is to be `plain`."""
+        packets = (udp(tenant(n), remote, n if plain else message(remote[1], n)) for n in numbers)
+        out = self.burst(TENANTS, packets, **how)
         return {s.number: s.src for s in passed(out, OUTSIDE, UDP)}
 
-    def answer(self, mappings, remote=SERVER, **how):
+    def answer(self, mappings, remote=SERVER, plain=False, **how):
         """The server sends each tenant's number back. Returns how many reached that tenant, and how many another."""
-        out = self.burst(OUTSIDE, (udp(remote, public, n) for n, public in mappings.items()), **how)
+        packets = (udp(remote, public, n if plain else message(remote[1], n, True)) for n, public in mappings.items())
+        out = self.burst(OUTSIDE, packets, **how)
         right = [s.dst == tenant(s.number) for s in passed(out, TENANTS, UDP)]
         return right.count(True), right.count(False)
 

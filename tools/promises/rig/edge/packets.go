@@ -15,6 +15,8 @@ const (
 	payloadSize                = 64
 	// Our TCP segments carry their number as a timestamp option.
 	tcpHeaderSize = 32
+	// Our datagrams carry theirs here, which leaves room for a DNS message before it.
+	udpNumberAt = 32
 )
 
 var be = binary.BigEndian
@@ -91,7 +93,10 @@ func (e *edge) send(n uint32, way uint8, flags byte) {
 	switch f.class.protocol() {
 	case udp:
 		be.PutUint16(transport[4:], uint16(length))
-		be.PutUint32(transport[8:], id)
+		be.PutUint32(transport[udpNumberAt:], id)
+		if f.class == dns {
+			writeLookup(transport[8:], uint16(n), way == fromServer)
+		}
 	case icmp:
 		kind, identifier := byte(echoRequest), source.port
 		if way == fromServer {
@@ -112,6 +117,15 @@ func (e *edge) send(n uint32, way uint8, flags byte) {
 	*e.packets.at(id) = packet{now(), -1, n, way, int8(via)}
 	if via >= 0 {
 		e.transmit(frame, via)
+	}
+}
+
+// writeLookup writes a DNS query for the root's address, or an empty answer to it.
+func writeLookup(message []byte, identifier uint16, isAnswer bool) {
+	be.PutUint16(message, identifier)
+	copy(message[2:], []byte{1, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1})
+	if isAnswer {
+		message[2] |= 0x80
 	}
 }
 

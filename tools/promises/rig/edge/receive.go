@@ -66,7 +66,7 @@ func (e *edge) handle(frame []byte, host uint8, at int64) {
 	case protocol == icmp:
 		id, source.port, destination.port = be.Uint32(transport[8:]), be.Uint16(transport[4:]), be.Uint16(transport[4:])
 	default:
-		id = be.Uint32(transport[8:])
+		id = be.Uint32(transport[udpNumberAt:])
 	}
 	if id >= e.packets.len {
 		e.found("damaged", 0, fmt.Sprint("packet ", id, " was never sent"))
