@@ -83,12 +83,21 @@ impl Reports {
         let misses = |(_, it): &(Time, Unreached)| it.lately.contains(&to) || it.for_long.contains(&to);
         // A suspect is made unready, and the router then leaves it.
         let is_left = |&at: &Time| now - at > timing.silence() + timing.router_leaves_within + within;
-        let failing = table.switches().filter(|&(id, _)| {
-            self.silences.may_have_swallowed(now, id, within, since, &timing)
-                || self.unreached.get(&id).is_some_and(misses)
-                    && !self.suspected_since.get(&id).is_some_and(is_left)
-        });
-        failing.count() as f32 / table.switches().count().max(1) as f32
+        let (mut failing, mut delivering) = (0_u16, 0);
+        for (id, _) in table.switches() {
+            let is_missing = self.unreached.get(&id).is_some_and(misses);
+            if self.silences.may_have_swallowed(now, id, within, since, &timing)
+                || is_missing && !self.suspected_since.get(&id).is_some_and(is_left)
+            {
+                failing += 1;
+            } else if !is_missing
+                && (self.silences.is_heard(now, id, &timing) || now - since <= timing.silence())
+            {
+                delivering += 1;
+            }
+        }
+        // The router has left the rest. If that is all of them, nothing is delivered.
+        if delivering == 0 { 1.0 } else { f32::from(failing) / f32::from(failing + delivering) }
     }
 
     /// Answers the reports if that is due, and returns when it next is.
