@@ -10,6 +10,7 @@ use ferry_wire::api::ForeignNode;
 use ferry_wire::config::TimingConfig;
 use ferry_wire::event::Event;
 use ferry_wire::message::Introduction;
+use ferry_wire::table::RoutingTable;
 use ferry_wire::{Identity, NodeId, Time};
 
 use crate::timing::with_drift;
@@ -72,6 +73,16 @@ impl Foreign {
     /// Even one that is not confirmed counts, since to wait is always safe.
     pub fn any(&self) -> bool {
         !self.nodes.is_empty()
+    }
+
+    /// Whether the owners that a switch of another tier misses have all joined this one. Every tier counts its instances
+    /// from 0, so a member with the same id may be another.
+    pub fn have_owners_joined(&self, of: Identity, switch: &Introduction, table: &RoutingTable) -> bool {
+        let has_joined = |&worker| {
+            let node = NodeId::Worker(worker);
+            table.members.contains_key(&node) && !self.nodes.contains_key(&(node, of))
+        };
+        switch.silent_owners.as_ref().is_some_and(|owners| owners.iter().all(has_joined))
     }
 
     pub fn confirmed(&self) -> impl Iterator<Item = (NodeId, Identity, Option<SocketAddr>)> {
