@@ -19,7 +19,11 @@ Take a second run. Switch 1 and all the workers are cut off together. The leader
 Switches 0 and 1 and the old workers see just what they see in the first run. If they revived the leases, the slots would have two owners, since the leader renews the new instance. To [catch up with the workers](rewound-hosts.md) would not help: nobody in reach knows better.
 
 An independent reading found that this holds only if a whole failover fits in the time for which the switch was away, which the workers can measure. With one or two serving instances, 3 s is enough.
-With more, failover waits 30 s for an outage, so the leases could be revived safely after a shorter restart. That part is a bug, and no fix has been tried.
+`it_does_not_if_a_failover_has_happened_while_it_was_away` is that second run, for a tier like the marked race's. So to pass the marked race would give that one two owners.
+
+With more instances, failover waits 30 s for an outage, which seemed to allow a revival after a shorter restart. But by reading, the leader does not wait for a worker whose place a new process asks for at another address,
+and the old side cannot know that none has. So a failover fits in any absence of 2.2 s, and leases lapse only after one of about 1.5 s. To use that narrow gap was not tried.
 
 ## Tests
+- `it_does_not_if_a_failover_has_happened_while_it_was_away` in `crates/sim/tests/races/old_copies.rs`
 - Expected to fail: `a_restarted_switch_revives_the_leases_though_another_is_dead` in `crates/sim/tests/races/old_copies.rs`

@@ -186,3 +186,13 @@ fn the_log_counts_no_failure_for_a_spare_that_leaves_while_no_leader_answers() {
     let is_backed_off = script.wait(s(8)).world.cluster().is_backed_off(InstanceId(2));
     assert!(!is_backed_off, "an instance that left cleanly was backed off");
 }
+
+// Known issue: journal/bugs/cut-switch-holds-exit.md
+#[test]
+#[should_panic(expected = "it still runs")]
+fn an_empty_instance_exits_though_a_switch_is_cut_off_from_the_leader() {
+    let mut script = Script::new();
+    script.now(&SWITCHES[..1], cut(&COORDINATORS), FOR_GOOD).terminate(0, FOR_GOOD).wait(s(20));
+    assert_eq!(script.serving(), [1]);
+    assert!(script.world.terminated.is_empty(), "it still runs");
+}

@@ -244,6 +244,24 @@ fn a_restarted_switch_revives_the_leases_though_another_is_dead() {
     assert!(script.servers(0) == [A], "no lease is revived");
 }
 
+/// Switches 0 and 1 and the old workers see what they would if switch 2 and the leader had died, and switch 0 had restarted.
+#[test]
+fn it_does_not_if_a_failover_has_happened_while_it_was_away() {
+    let mut script = Script::silent(Setup { threads: vec![1; 2], ..Setup::plain(1) }, 0);
+    script.terminate(1, s(5)).wait(s(1));
+    let far_side = [&COORDINATORS[..], &[B, SWITCHES[2]]].concat();
+    script
+        .now(&[A, SWITCHES[1]], cut(&far_side), FOR_GOOD)
+        .now(&SWITCHES[..1], cut(&far_side), s(4))
+        .wait(s(4));
+    let files = script.world.copy_switch_disk(SwitchId(0));
+    script.now(&SWITCHES[..1], cut(&[A]), s(3)).wait(ms(2990));
+    assert_eq!(script.servers(0), [B]);
+    script.now(&SWITCHES[..1], cut(&far_side), FOR_GOOD).restart_with(0, files, ms(10));
+    assert_eq!(owners(&mut script, s(10)), [[B]]);
+    assert!(has_a_life(&script, 0));
+}
+
 // Known issue: journal/bugs/witness-majority.md
 #[test]
 #[should_panic(expected = "no successor is named")]
