@@ -27,6 +27,7 @@ Each case had its own:
 | An heir has missed a configuration | It was named all the same | Those that have it come first |
 | The configuration changes just before heirs are named, and one of them hears no coordinator (seed 1000008140001603) | Nobody had reported it yet, so all ranked alike, and that one's slots waited for its cut to heal | Of those that have not reported it, those that have told of a leader's renewal within half a lease come first |
 | The only instance with the configuration is leaving (seed 9417502216) | One that is leaving came last, so the heir was one that hears no coordinator | One that cannot get the configuration comes last |
+| The leader keeps restarting: 7.5 s | It took the lead back, and had to listen for a lease again | While the switches miss a worker, it leaves the first turns to its followers |
 | A switch is cut off from the coordinators, or stops hearing the leader after the fence | Only the table told it | [The heir tells it](late-switch-loss.md) |
 | The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, which is too soon for the first to come back |
 
@@ -44,8 +45,8 @@ The table has what was mended. Giving way after half a lease was tried, and chan
 - **A foreign node is heard.** To let heirs pass it was tried, and undone. The node may be serving the dead owner's slots, so an operator who found two tiers on the same addresses, and killed the new one's owner,
   got a second owner all over again. Then it was tried to pass only a worker that had said for a whole lease that it had none, and that was undone too: one that was only cut off from its switches got its lease back,
   and served beside the heir. Nothing that such a node says shows that the rest of its tier has stopped.
-- **The leader keeps restarting before the fence.** A new process must listen for a lease before it fences anyone, and coordinator 0 takes the lead back if it is up again within 150 ms. Restarted every 2 s, it put the heir off to 7.5 s. With all three so, none came in 20 s.
-  A process that has just started could leave the first turns to the others, and the switches could say for how long a worker has been silent. Neither was tried.
+- **Every coordinator keeps restarting before the fence.** A new process must listen for a lease before it fences anyone. With all three restarted every 2 s, no heir came in 20 s.
+  The switches could say for how long a worker has been silent. That was not tried.
 - **The voters keep being replaced** (seed 160000009316400715: fenced after 12.7 s). A new life of a switch takes half a lease to call a worker silent. The leader suspects only while every set of voters has enough such witnesses, and fences
   only after three eighths of a lease of that, unbroken. In the seed the voters were mostly one switch, replaced about every second. To let an earlier life's word stand could fence a sound worker that the new life is about to hear. That was not tried.
 - **The dead owner's reports are still on their way** (seed 9417303999: fenced after 5.6 s, with a lease of 1.2 s). A storm had made them up to 5.1 s late. A report counts from when it is read, so the fence came a lease after the last,
@@ -71,6 +72,7 @@ Just after both a change of configuration and an election, fewer instances may s
 - `successors_serve_within_five_seconds_at_a_switch_that_is_cut_off_from_the_coordinators` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_the_switches_hear_only_one_coordinator` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_the_only_one_with_the_configuration_is_leaving` in `crates/sim/tests/races/successors.rs`
+- `successors_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence` in `crates/sim/tests/races/successors.rs`
 - `no_successor_starts_beside_a_worker_of_another_tier_that_may_get_its_lease_back` in `crates/sim/tests/races/histories.rs`
 - `no_successor_starts_beside_an_owner_of_another_tier_that_is_heard` in `crates/sim/tests/races/histories.rs`
 
@@ -79,7 +81,6 @@ On the shipped program, a death while the leader hears no instance lost 31,964 p
 - `successors_serve_within_five_seconds_though_all_are_cut_off_and_have_missed_a_configuration` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_most_switches_are_dead` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_most_switches_have_the_fence_four_seconds_late` in `crates/sim/tests/races/successors.rs`
-- `successors_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_the_only_switch_keeps_restarting` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_the_dead_owners_reports_are_five_seconds_late` in `crates/sim/tests/races/successors.rs`
 - `successors_serve_within_five_seconds_though_the_log_is_very_slow` in `crates/sim/tests/races/successors.rs`
@@ -95,7 +96,7 @@ and serves only when the cut heals, 3.4 s later. Packets wait until then, and th
 ## Known issue
 
 A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off
-from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its heir, if a switch keeps restarting meanwhile. A leader that keeps restarting every two seconds or so puts heirs off too, and if every coordinator does, they may not come until that stops. Nor do they while the only switch, or most voters, are replaced or restarted every second or so. If the network delays an instance's last reports to the coordinators by seconds, its heirs are later by as much.
+from the coordinators and lack the latest configuration. Heirs follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its heir, if a switch keeps restarting meanwhile. If every coordinator keeps restarting every two seconds or so, they may not come until that stops. Nor do they while the only switch, or most voters, are replaced or restarted every second or so. If the network delays an instance's last reports to the coordinators by seconds, its heirs are later by as much.
 
 ## Review
 
@@ -105,4 +106,4 @@ A second reader found that the race for a change that nobody has reported yet fa
 By reading, the rule only orders instances that all lack the configuration, and never leaves a slot with no heir. An instance that is heard, hears no coordinator and lacks the configuration still comes before a cordoned one that has it, as it did before.
 
 ## The conditions in full
-A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off from the coordinators and lack the latest configuration. Successors follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its successor, if a switch keeps restarting meanwhile. A leader that keeps restarting every two seconds or so puts successors off too, and if every coordinator does, they may not come until that stops. Nor do they while the only switch, or most voters, are replaced or restarted every second or so. If the network delays an instance's last reports to the coordinators by seconds, its successors are later by as much.
+A dead instance's connections stay silent for over five seconds, and its slots take no new ones, while most switches are dead or late, the log is slow or down, `ferry status` lists a `foreign` node, or the instances that would inherit are cut off from the coordinators and lack the latest configuration. Successors follow when that ends. `ferry forget` the switches that you know to be dead, and stop any foreign node. An instance that is cut off from the coordinators and from all but a few switches can wait nearly eight seconds for its successor, if a switch keeps restarting meanwhile. If every coordinator keeps restarting every two seconds or so, they may not come until that stops. Nor do they while the only switch, or most voters, are replaced or restarted every second or so. If the network delays an instance's last reports to the coordinators by seconds, its successors are later by as much.

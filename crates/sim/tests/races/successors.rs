@@ -1483,9 +1483,7 @@ fn successors_serve_within_five_seconds_though_the_coordinators_keep_restarting_
     }
 }
 
-// Known issue: journal/bugs/late-heirs.md
 #[test]
-#[should_panic(expected = "no heir five seconds after")]
 fn successors_serve_within_five_seconds_though_the_leader_keeps_restarting_before_the_fence() {
     assert!(successor_comes_though_they_keep_restarting(&[LEADER], ms(1500)), "no heir five seconds after");
 }

@@ -31,6 +31,8 @@ pub struct Fences {
     awaited_by_switches: BTreeSet<Owner>,
     /// Each switch's latest incarnation, and when this coordinator first knew of it.
     switch_lives: BTreeMap<SwitchId, (Incarnation, Time)>,
+    /// When each worker last asked to join, if that was lately.
+    pub joining: BTreeMap<WorkerId, Time>,
     /// When a new process last asked for each worker's place. One at another address cannot join until the old one is fenced.
     applicants: BTreeMap<WorkerId, Time>,
 }
@@ -75,6 +77,12 @@ impl FailureDetector {
         }
     }
 
+    pub fn note_request_to_join(&mut self, now: Time, node: NodeId) {
+        if let NodeId::Worker(worker) = node {
+            self.fences.joining.insert(worker, now);
+        }
+    }
+
     pub(super) fn look_for_outage(&mut self, now: Time, cluster: &ClusterState) {
         let silence = cluster.timing().silence();
         let sighting = |(worker, _)| Sighting {
@@ -98,6 +106,7 @@ impl FailureDetector {
             }
         }
         awaited_by_switches.retain(|&worker| missing.awaits(now, worker).is_some());
+        self.fences.joining.retain(|_, &mut asked_at| now - asked_at < silence);
         self.fences.applicants.retain(|_, &mut asked_at| now - asked_at < silence);
     }
 
