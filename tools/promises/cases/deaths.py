@@ -111,7 +111,7 @@ def dns_socket(with_leader: bool = False) -> None:
     with Tier(instances=1) as t:
         old = range(1, 501)
         require([look_up(old) for _ in range(4)] == [500] * 4, "the first lookups did not all pass")
-        leaders = [it for it in COORDINATORS if with_leader and "_leading 1" in t.page(it)[1]]
+        leaders = [it for it in COORDINATORS if with_leader and t.metric(it, r"ferry_\w*_leading")]
         require(len(leaders) == with_leader, f"these lead: {leaders}")
         t.signal("KILL", "instance-0", *leaders)
         sleep(18 if with_leader else 12)

@@ -109,24 +109,36 @@ def order_across_switches(delay, settings):
 
 @case("slow-hop:mute", "D30 D31", 25, load=ALONE, delay=lambda via: None)
 @case("slow-hop:late", "D30 D31", 25, load=ALONE, delay=lambda via: 0.1)
-@case("slow-hop:just-mute", "D30 D31", 10, load=ALONE, delay=lambda via: None, since=0)
-@case("slow-hop:just-late", "D30 D31", 10, load=ALONE, delay=lambda via: 0.1, since=0)
-@case("slow-hop:uneven", "D30 D31", 10, load=ALONE, delay=lambda via: 0.1 * random.random(), since=0)
+@case("slow-hop:just-mute", "B9 B14 D30 D31", 10, load=ALONE, delay=lambda via: None, since=0)
+@case("slow-hop:just-late", "B9 B14 D30 D31", 10, "late-answer", load=ALONE, delay=lambda via: 0.1, since=0)
+@case("slow-hop:uneven", "B9 B14 D30 D31", 20, load=ALONE, delay=lambda via: 0.1 * random.random(), since=0)
 def slow_hop(delay, since=15):
-    """A next hop that answers pings late or never aborts no move, and is reported."""
+    """A next hop that answers pings late or never blocks no rescale, and is reported.
+
+    Once that is known it aborts no move. Until then a move may be tried again, so that no packet is late."""
     with Tier() as t:
         t.hop.delay = delay
         sleep(since)  # after 15 s the probes have shown it
         with t.rescaling() as scales:
-            began = now()
+            began, sent = now(), 0
             while now() < began + 5:
-                t.ask(range(1, 201), wait=0.002)
+                t.burst(TENANTS, (udp(tenant(n), SERVER, stamp(now())) for n in range(1, 201)), wait=0.002)
+                sent += 200
+        if not since:
+            sleep(1)
+            out, stamps = passed(t.seen, OUTSIDE, UDP), collections.defaultdict(list)
+            for s in out:
+                stamps[s.src].append(s.data)
+            unsorted = sum(each != sorted(each) for each in stamps.values())
+            expect(len(out) == sent and not unsorted, f"{len(out)} of {sent} pass; {unsorted} flows are reordered", "B9")
+            slowest = max(s.delay for s in out)
+            expect(slowest <= 0.05, f"the slowest packet took {slowest * 1000:.1f} ms", "B14")
         said = "\n".join(said for _, said in scales)
         longest = max(map(float, re.findall(r"longest hold ([\d.]+) ?ms", said)))
-        clean = sum(code == 0 and "; 0 moves aborted" in said for code, said in scales)
+        clean = sum(code == 0 and (not since or "; 0 moves aborted" in said) for code, said in scales)
         expect(
             longest < 40 and clean == len(scales),
-            f"{clean} of {len(scales)} rescales abort nothing; longest hold {longest} ms",
+            f"{clean} of {len(scales)} rescales {'abort nothing' if since else 'complete'}; longest hold {longest} ms",
             "D30",
         )
         counts = [
