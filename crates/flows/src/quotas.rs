@@ -4,7 +4,7 @@
 //! evenly over those, but for chance, and [`allowance`] adds a margin for that.
 //!
 //! The counts do not move with a slot, and take no memory for each flow. Instead a worker counts its records again about once
-//! a second, and follows the flows that open and end in between. So a count is exact, except just after slots have come or gone.
+//! a second, and in between it follows the flows that open and end, and the slots that come and go.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -27,8 +27,8 @@ pub struct Quotas {
     accounts: HashMap<TenantId, Account>,
     /// The count that is under way has been through the slots below this one.
     pub next_slot: SlotId,
-    /// The largest part of all slots that the worker has had: during the last count, and during this one.
-    parts: [f64; 2],
+    /// The part of all slots that the worker has.
+    part: f64,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -49,11 +49,11 @@ struct Account {
 impl Quotas {
     /// Says what part of the tier's slots the worker has.
     pub fn note_part(&mut self, part: f64) {
-        self.parts[1] = self.parts[1].max(part);
+        self.part = part;
     }
 
     fn part(&self) -> f64 {
-        Some(self.parts[0].max(self.parts[1])).filter(|&part| part > 0.0).unwrap_or(1.0)
+        Some(self.part).filter(|&part| part > 0.0).unwrap_or(1.0)
     }
 
     pub(crate) fn has_all_its_ports(&self, named: &Named) -> bool {
@@ -86,7 +86,7 @@ impl Quotas {
         verdict
     }
 
-    /// A flow has opened, with 1, or ended, with -1.
+    /// A flow has opened or moved here, with 1, or has ended or moved away, with -1.
     pub(crate) fn note_port(&mut self, slot: SlotId, flow: &Flow, change: i32) {
         let Some(tenant) = flow.inside().named_tenant().filter(|_| flow.kind.is_nat()) else { return };
         let account = self.accounts.entry(tenant).or_default();
@@ -110,7 +110,7 @@ impl Quotas {
             account.admitted.retain(|&at, _| at > second(now, Duration::ZERO) - REMEMBERED_S);
             !account.admitted.is_empty() || account.ports > 0 || account.refused > 0 || account.full_at > now
         });
-        (self.next_slot, self.parts) = (SlotId(0), [self.parts[1], 0.0]);
+        self.next_slot = SlotId(0);
     }
 
     /// For each tenant that has ports here, or has been refused since the last call.

@@ -150,3 +150,20 @@ def many_tenants() -> None:
             delays = list(map(longest_delay_ms, lines))
             note(f"{name}: {delays} ms")
             expect(max(delays) < 50, f"{name}: the longest delay is {max(delays)} ms")
+
+
+@case("quota:moved", "N16", 20)
+def quota_after_moves() -> None:
+    """A tenant that has all its ports gets no more as its slots move, beyond the margin of four workers."""
+
+    def opened(hosts: range) -> int:
+        return sum(s.proto == UDP for s in t.burst(NAMED[0], (udp(tenant(n), SERVER) for n in hosts)))
+
+    with Tier(instances=1, spares=3) as t:
+        t.must(f"tenant add acme --vni {NAMED[0]} --max-ports 1000 --route 10.0.0.0/8,{t.host}:{HOP_PORT},{MAC}")
+        require((ports := opened(range(1, 2001))) == 1000, f"one worker gave it {ports} ports")
+        for n, line in enumerate(["drain 0", "scale 4", "scale 1", "scale 2"], 1):
+            t.must(line)
+            ports += opened(range(2000 * n + 1, 2000 * n + 2001))
+            expect(ports <= 1168, f"after `{line}` it has {ports} ports")
+            sleep(3)

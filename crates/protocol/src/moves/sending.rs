@@ -293,6 +293,7 @@ impl Sending {
     pub fn release(self, party: &mut Party, flows: u64) -> Option<Stragglers> {
         let Move { epoch, destination, .. } = self.of;
         party.next_hops.unwatch(&self.of);
+        party.count_for_quotas(&self.of.slots, -1);
         for &slot in &self.of.slots {
             if let Some(old) = party.slots.placement(slot) {
                 let placement = Placement { owner: destination, epoch, ..old };
