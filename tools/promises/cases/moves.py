@@ -111,11 +111,12 @@ def order_across_switches(delay, settings):
 @case("slow-hop:late", "D30 D31", 25, load=ALONE, delay=lambda via: 0.1)
 @case("slow-hop:just-mute", "B9 B14 D30 D31", 10, load=ALONE, delay=lambda via: None, since=0)
 @case("slow-hop:just-late", "B9 B14 D30 D31", 10, "late-answer", load=ALONE, delay=lambda via: 0.1, since=0)
-@case("slow-hop:uneven", "B9 B14 D30 D31", 20, load=ALONE, delay=lambda via: 0.1 * random.random(), since=0)
-def slow_hop(delay, since=15):
+@case("slow-hop:uneven", "B9 B14 D30 D31", 20, load=ALONE, delay=lambda via: 0.1 * random.random(), since=0, least=0)
+def slow_hop(delay, since=15, least=1):
     """A next hop that answers pings late or never blocks no rescale, and is reported.
 
-    Once that is known it aborts no move. Until then a move may be tried again, so that no packet is late."""
+    Once that is known it aborts no move. Until then a move may be tried again, so that no packet is late.
+    At `least` so many moves must go unconfirmed: none need to if some answers come in time."""
     with Tier() as t:
         t.hop.delay = delay
         sleep(since)  # after 15 s the probes have shown it
@@ -147,7 +148,7 @@ def slow_hop(delay, since=15):
             t.metric("instance", "ferry_worker_unconfirmed_moves_total"),
         ]
         expect(
-            0 < counts[0] == counts[1] <= counts[2],
+            least <= counts[0] == counts[1] <= counts[2],
             f"commands, history and metric count {counts} unconfirmed moves",
             "D31",
         )
