@@ -425,6 +425,14 @@ fn a_leader_that_hears_no_instance_gives_way_to_a_follower_that_does() {
     script.end();
 }
 
+#[test]
+fn so_it_does_if_the_instances_have_all_restarted() {
+    let mut script = tier(2, 1);
+    script.now(&[LEADER], cut(&[A, B, C]), FOR_GOOD).now(&[A, B, C], Harm::Crash, ms(100)).wait(s(6));
+    assert!((0..4).all(|slot| script.servers(slot).len() == 1), "nobody has taken over");
+    script.end();
+}
+
 /// The witnesses take over a second to store the successors, at each phase of the tests of their disks.
 #[test]
 fn slow_disks_depose_no_leader_that_has_yet_to_tell_of_successors() {
