@@ -12,7 +12,7 @@ Workers that are only cut off are just as silent. A switch that has not recovere
 Such a switch names the owners of its slots when it introduces itself to the other tier's leader. It leaves only when that leader answers that every one of them has joined it.
 A longer wait would only have needed a longer partition.
 
-A second independent test gave the other tier instances of its own, with the same ids, and the switches left. So an owner counts as having joined only if it is not heard as a foreign node.
+A second independent test gave the other tier instances of its own, with the same ids, and the switches left. So an owner counts as having joined only if the member with its id is on its host, and it is not heard as a foreign node.
 
 ## Cost
 If an instance of the old tier never joins the new one, the switch stays a foreign node until it is restarted, as one that has not recovered does. `ferry status` names it.

@@ -21,6 +21,7 @@ use std::time::Duration;
 use ferry_wire::catch_up::TablePart;
 use ferry_wire::datagram::{Header, Malformed, read_value, write_process};
 use ferry_wire::event::Event;
+use ferry_wire::message::SilentOwner;
 use ferry_wire::table::{Applicant, RoutingTable};
 use ferry_wire::witness::TableFile;
 use ferry_wire::{Incarnation, NodeId, Owner, SwitchId, Time, WorkerId};
@@ -253,11 +254,11 @@ impl Switch {
     }
 
     /// The owners of its slots, if the switch has recovered and no worker asks it for a lease any more.
-    pub(super) fn silent_owners(&self, now: Time) -> Option<Vec<WorkerId>> {
+    pub(super) fn silent_owners(&self, now: Time) -> Option<Vec<SilentOwner>> {
         let life = self.life.as_ref().filter(|life| !life.has_caught_up)?;
-        let owners = life.links.iter().filter(|link| link.slots > 0 && link.address.is_some());
+        let owners = life.links.iter().filter(|link| link.slots > 0);
         let hears_none = life.links.iter().all(|link| now - link.asked_at > life.timing.lease);
-        hears_none.then(|| owners.map(|link| link.owner.worker).collect())
+        hears_none.then(|| owners.filter_map(|link| Some((link.owner.worker, link.address?.ip()))).collect())
     }
 
     /// An operator who stops a tier may restart a switch before the last instance, so that it recovers. Once those workers

@@ -78,9 +78,10 @@ impl Foreign {
     /// Whether the owners that a switch of another tier misses have all joined this one. Every tier counts its instances
     /// from 0, so a member with the same id may be another.
     pub fn have_owners_joined(&self, of: Identity, switch: &Introduction, table: &RoutingTable) -> bool {
-        let has_joined = |&worker| {
+        let has_joined = |&(worker, host)| {
             let node = NodeId::Worker(worker);
-            table.members.contains_key(&node) && !self.nodes.contains_key(&(node, of))
+            table.members.get(&node).is_some_and(|it| it.applicant.address.ip() == host)
+                && !self.nodes.contains_key(&(node, of))
         };
         switch.silent_owners.as_ref().is_some_and(|owners| owners.iter().all(has_joined))
     }
