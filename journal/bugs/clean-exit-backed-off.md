@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["D65"]
 harm = "delay"
 summary = "An instance that left cleanly can be said to have failed, and is then left empty while the tier is short."
-when = "A spare gets SIGTERM while it is cut off from a leader that stays in office. It has also shown when every instance got SIGTERM at once."
+when = "It has shown when every instance got SIGTERM at once, for a reason that is not known. It also shows if a spare gets SIGTERM while it reaches no leader and no switch."
 effect = "The status says that the instance has failed, and the tier avoids it for 30 s or more after its restart."
 remedy = "`ferry fill` it."
 +++
@@ -22,9 +22,11 @@ A worker that has never had a slot exits by itself when no leader answers it (`p
 Whether the first scene had this cause is not known.
 
 ## Fix
-The second scene is mended for the operator. A new leader at once ends the back-off of a spare that was gone when it took office, if it never had a slot and had not failed before. The log still records the failure first.
+A spare that no leader answers tells the switches that it is about to exit. They repeat that to the coordinators for as long as it is listed, and the leader logs that it is leaving ahead of its fence.
 
-It is open for a spare that is cut off while the leader stays in office. To that leader its exit looks just like a crash, so its last word would have to go through the switches, as a switch's does. The first scene is still unexplained.
+That message is new in format 8, and a restarted switch forgets it. So a new leader also ends the back-off of a spare that was gone when it took office, if it never had a slot and had not failed before.
+
+A spare that reaches nobody still looks just like one that has crashed. The first scene is still unexplained.
 
 ## Cost
 A spare that really crashes while there is no leader, or in a leader's first two seconds, is excused too. Its next crash counts.
@@ -32,5 +34,6 @@ A spare that really crashes while there is no leader, or in a leader's first two
 ## Tests
 - `a_spare_that_leaves_while_no_leader_answers_has_not_failed` in `crates/sim/tests/races/departures.rs`
 - `a_spare_that_crashes_after_a_new_leader_has_heard_it_has_failed` in `crates/sim/tests/races/departures.rs`
-- Expected to fail: `a_spare_that_leaves_while_it_is_cut_off_from_the_leader_has_not_failed` in `crates/sim/tests/races/departures.rs`
-- Expected to fail: `the_log_counts_no_failure_for_a_spare_that_leaves_while_no_leader_answers` in `crates/sim/tests/races/departures.rs`
+- `a_spare_that_leaves_while_it_is_cut_off_from_the_leader_has_not_failed` in `crates/sim/tests/races/departures.rs`
+- `the_log_counts_no_failure_for_a_spare_that_leaves_while_no_leader_answers` in `crates/sim/tests/races/departures.rs`
+- Expected to fail: `nor_has_a_spare_that_leaves_while_it_reaches_nobody` in `crates/sim/tests/races/departures.rs`

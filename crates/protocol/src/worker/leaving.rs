@@ -1,7 +1,9 @@
 //! A worker that has been asked to exit. It asks the leader, and works as ever until it has left the table.
 
 use ferry_wire::Time;
+use ferry_wire::datagram::Header;
 use ferry_wire::event::Event;
+use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::message::{Delay, News};
 use ferry_wire::table::Version;
 
@@ -51,6 +53,19 @@ impl Worker {
             self.state = None;
         } else if now >= leaving.ask_at || done_as_of != leaving.done_as_of {
             (leaving.ask_at, leaving.done_as_of) = (now + state.timing.report(), done_as_of);
+            // Otherwise a leader that does not hear this worker would take its exit for a crash.
+            if unused
+                && now - leaving.answered_at >= state.timing.report()
+                && self.membership.table().format > FIRST_TAGGED
+            {
+                for to in state
+                    .directory
+                    .switches()
+                    .filter_map(|id| state.directory.path_to(id, Default::default()))
+                {
+                    state.words.push(to, |out| Header::Leaving.write(out));
+                }
+            }
             self.membership.tell_coordinators(News::Leaving {
                 silent: state.lease.silent_switches(now, &state.directory),
                 is_sending,

@@ -1,6 +1,6 @@
 //! SIGTERM, and upgrades.
 
-use ferry_sim::fault::Harm;
+use ferry_sim::fault::{Harm, Site};
 use ferry_sim::{Setup, ms};
 use ferry_wire::InstanceId;
 use ferry_wire::api::Goal;
@@ -160,23 +160,30 @@ fn a_spare_that_crashes_after_a_new_leader_has_heard_it_has_failed() {
     );
 }
 
+#[test]
+fn a_spare_that_leaves_while_it_is_cut_off_from_the_leader_has_not_failed() {
+    leave_while_cut_off_from(&COORDINATORS);
+}
+
 // Known issue: journal/bugs/clean-exit-backed-off.md
 #[test]
 #[should_panic(expected = "an instance that left cleanly was backed off")]
-fn a_spare_that_leaves_while_it_is_cut_off_from_the_leader_has_not_failed() {
+fn nor_has_a_spare_that_leaves_while_it_reaches_nobody() {
+    leave_while_cut_off_from(&[COORDINATORS, SWITCHES].concat());
+}
+
+fn leave_while_cut_off_from(others: &[Site]) {
     let mut setup = Setup::plain(2);
     setup.config.timing.back_off = TimingConfig::default().back_off;
     let mut script = Script::silent(setup, 0);
-    script.skip(s(1)).now(&[C], cut(&COORDINATORS), s(8));
+    script.skip(s(1)).now(&[C], cut(others), s(8));
     script.terminate(2, ms(100)).expect_of(&["exits"], s(7), &["instance 2 exits"]);
     let is_backed_off = script.wait(s(8)).status().size.back_off.iter().any(|it| it.instance.0 == 2);
     assert!(!is_backed_off, "an instance that left cleanly was backed off");
 }
 
 /// The status shows no back-off, but the log has one.
-// Known issue: journal/bugs/clean-exit-backed-off.md
 #[test]
-#[should_panic(expected = "an instance that left cleanly was backed off")]
 fn the_log_counts_no_failure_for_a_spare_that_leaves_while_no_leader_answers() {
     let mut setup = Setup::plain(2);
     setup.config.timing.back_off = TimingConfig::default().back_off;

@@ -33,6 +33,8 @@ pub struct Fences {
     switch_lives: BTreeMap<SwitchId, (Incarnation, Time)>,
     /// When each worker last asked to join, if that was lately.
     pub joining: BTreeMap<WorkerId, Time>,
+    /// The spares that have told a switch that they are about to exit.
+    leaving: BTreeSet<Owner>,
     /// When a new process last asked for each worker's place. One at another address cannot join until the old one is fenced.
     applicants: BTreeMap<WorkerId, Time>,
 }
@@ -48,6 +50,9 @@ struct Reprieve {
 impl FailureDetector {
     /// The fences and expiries that are due.
     pub fn decide(&self, now: Time, cluster: &ClusterState, records: &mut Vec<Record>) {
+        // Ahead of its fence, or its next join, which would otherwise count as a failure.
+        let leaving = self.fences.leaving.difference(&cluster.leaving).filter(|&&it| cluster.is_member(it));
+        records.extend(leaving.map(|&owner| Record::Leaving { owner }));
         let due = self.lost_workers(now, cluster).filter(|&it| self.reprieve(now, it, cluster).is_none());
         let due = due.filter(|&it| !self.may_be_first_of_an_outage(now, it, cluster));
         records.extend(due.map(|owner| Record::Fenced { owner }));
@@ -83,6 +88,10 @@ impl FailureDetector {
         }
     }
 
+    pub(super) fn note_leaving_spare(&mut self, worker: Owner) {
+        self.fences.leaving.insert(worker);
+    }
+
     pub(super) fn look_for_outage(&mut self, now: Time, cluster: &ClusterState) {
         let silence = cluster.timing().silence();
         let sighting = |(worker, _)| Sighting {
@@ -107,6 +116,7 @@ impl FailureDetector {
         }
         awaited_by_switches.retain(|&worker| missing.awaits(now, worker).is_some());
         self.fences.joining.retain(|_, &mut asked_at| now - asked_at < silence);
+        self.fences.leaving.retain(|&worker| cluster.is_member(worker));
         self.fences.applicants.retain(|_, &mut asked_at| now - asked_at < silence);
     }
 
