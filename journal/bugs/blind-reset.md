@@ -13,10 +13,12 @@ remedy = "Filter forged addresses on both sides of the tier."
 
 Part of it is mended. 
 
-## Why this is still a bug
+## Why no tier can prevent it
 
-A tier that only watches cannot tell the forged packets from true ones. But it could send each end a keep-alive probe before it forgets the connection. A live end answers,
-and a forger who is off the path cannot stop that. It could also keep the record until its port or its room is needed. Either would save most such connections.
+Whoever has guessed both windows needs no flaw in the tier. He sends one window of data around his guess, in one end's name. The other end accepts that as the next bytes, so he now knows the exact number that it expects, and resets the connection there.
+Any system must pass those packets, since it sees the same when the true end sends data and then aborts.
+
+The tier only makes it cheaper by a small factor: it goes by the largest window ever offered, on both sides of the true number. To probe both ends before forgetting a record would not help. The same forger can move the record's numbers until true segments no longer fit.
 
 ## How it showed
 

@@ -28,6 +28,9 @@ Workers report the former ports that have balanced UDP flows, or whose packets t
 
 Before that, a successor sees the same packets whether they are a stream or a call. A census in which every slot answers would shorten the five minutes for a port that never had a client, but not for one that had. It was not built.
 
+The marked test gives a successor the same packets as `a_removed_backends_stream_stays_refused_after_a_failover`, and asks for the opposite. So only word from the dead owner can satisfy both.
+The reports that [mend DNS sockets](dns-socket-remapped.md) do not serve: there a missing report leaves things as they were, and here it would pass a stream. Nor can a slot list the clients whose flows have already timed out, of which it has only digests.
+
 ## Cost
 
 One log record after each removal, and one message from a worker in 30 s while a stream or a drain lasts. During a drain each slot reads 512 records in each round.
