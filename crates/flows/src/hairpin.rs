@@ -5,6 +5,8 @@
 //! The transport's checksum shows that, so such a packet always has one, and the switch checks it. But that misses one wrong
 //! join in 65,536, and all of them if the two senders' bytes have equal sums. So the worker also replaces the identification
 //! by a keyed hash of the payload, and the switch checks that too.
+//!
+//! An outside server's fragments for two tenants can be joined likewise. Those have only their checksum, if any.
 
 use std::hash::Hasher;
 
@@ -19,6 +21,14 @@ use crate::record::{Kind, Way};
 
 /// Every link carries a packet of this size whole.
 const UNFRAGMENTED_BYTES: u16 = 576;
+
+/// How a packet's fragments came, among all those between its two hosts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Spacing {
+    Near,
+    /// So far apart that Linux would not join them.
+    Scattered,
+}
 
 impl Policy {
     /// Takes in a table whose members have changed.
@@ -86,22 +96,25 @@ impl Policy {
         self.pool.only(ip.source()).is_some() || vip().is_some()
     }
 
-    /// Whether a reassembled packet is one that the tier sent to itself, and is not as it was sent. Workers of format 7
-    /// keep the identification, so that counts only once none is left.
-    pub fn is_misassembled(&self, packet: &[u8]) -> bool {
-        let Some((ip, _, payload)) = ipv4::split(packet).ok().filter(|(ip, ..)| self.is_hairpinned(ip))
-        else {
+    /// Whether a reassembled packet for one of the tier's addresses may have pieces of two. Workers of format 7 keep the
+    /// identification, so that counts only once none is left.
+    pub fn is_misassembled(&self, packet: &[u8], spacing: Spacing) -> bool {
+        let Ok((ip, _, payload)) = ipv4::split(packet) else { return false };
+        if !self.pool.has_address(ip.destination()) && !self.vips.has_host(ip.destination().into()) {
             return false;
+        }
+        let is_doubtful = match Protocol::from_number(ip.protocol) {
+            Some(Protocol::Tcp) => !(ip.pseudo_header(payload.len() as u16) + Sum::of(payload)).is_right(),
+            Some(Protocol::Udp) if payload.get(6..8) == Some(&udp::NO_CHECKSUM) => {
+                spacing == Spacing::Scattered
+            }
+            Some(Protocol::Udp) => udp_sum(ip, payload).is_some_and(|sum| !sum.is_right()),
+            Some(Protocol::Icmp) => !Sum::of(payload).is_right(),
+            None => false,
         };
-        let sum = match Protocol::from_number(ip.protocol) {
-            Some(Protocol::Tcp) => Some(ip.pseudo_header(payload.len() as u16) + Sum::of(payload)),
-            // A worker of an earlier build has added none.
-            Some(Protocol::Udp) if payload.get(6..8) != Some(&udp::NO_CHECKSUM) => udp_sum(ip, payload),
-            // Every ICMP message is checked as it is steered.
-            _ => None,
-        };
-        sum.is_some_and(|sum| !sum.is_right())
+        is_doubtful
             || self.all_workers_hash
+                && self.is_hairpinned(ip)
                 && self.is_own_source(ip, payload)
                 && self.identification(ip, payload).is_some_and(|it| it != ip.identification.get())
     }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::time::Duration;
 
+use ferry_flows::Spacing;
 use ferry_wire::packet::ecn::Ecn;
 use ferry_wire::packet::ip::{self, Fragment};
 use ferry_wire::routes::Routes;
@@ -24,6 +25,10 @@ const MOST_BYTES: usize = 16 << 20;
 const OVERHEAD_BYTES: usize = 512;
 /// Enough for the largest packet at an MTU of 576.
 const MOST_PIECES: usize = 128;
+/// How many others of the same two hosts may come between fragments that are near, as with Linux's `ipfrag_max_dist`.
+const MOST_BETWEEN: u32 = 64;
+/// Pairs of hosts share so many counters.
+const COUNTERS: u64 = 4096;
 /// What a fragment that never became part of a packet is counted under.
 const REASON: &str = "fragment";
 
@@ -38,6 +43,8 @@ pub(super) struct Fragments {
     waiting: BTreeMap<u64, Partial>,
     next_serial: u64,
     bytes: usize,
+    /// How many fragments have come, by a hash of their two hosts.
+    counts: BTreeMap<u64, u32>,
 }
 
 struct Partial {
@@ -52,6 +59,9 @@ struct Partial {
     received_bytes: usize,
     /// The payload's length, once the last fragment has come.
     end: Option<usize>,
+    /// The count of its hosts' fragments at its latest piece.
+    count: Option<u32>,
+    spacing: Spacing,
     is_congested: bool,
     is_not_ecn_capable: bool,
 }
@@ -68,7 +78,7 @@ impl Fragments {
         fragment: &[u8],
         routes: &Routes,
         dropped: &mut Tally,
-    ) -> Option<Vec<u8>> {
+    ) -> Option<(Vec<u8>, Spacing)> {
         let Some(((ip, _), place)) =
             ip::split(fragment).ok().zip(Fragment::of(fragment).filter(|it| !it.is_whole()))
         else {
@@ -87,6 +97,11 @@ impl Fragments {
         let serial = *self.serials.entry(key).or_insert(self.next_serial);
         self.next_serial += 1;
         let partial = self.waiting.entry(serial).or_insert_with(|| Partial::new(key, now, arrived_at));
+        let hosts = [ip.source(), ip.destination()].map(|host| ip::to_ipv6(host).octets());
+        let count =
+            self.counts.entry(xxhash_rust::xxh3::xxh3_64(hosts.as_flattened()) % COUNTERS).or_default();
+        *count = count.wrapping_add(1);
+        partial.note_spacing(*count);
         let before = partial.cost();
         let added = partial.add(place, ip.ecn(), &fragment[..ip.total_bytes()]);
         self.bytes += partial.cost() - before;
@@ -98,7 +113,7 @@ impl Fragments {
         if whole.is_none() {
             (0..partial.pieces.len() + usize::from(added.is_err())).for_each(|_| dropped.count(REASON));
         }
-        whole
+        Some((whole?, partial.spacing))
     }
 
     /// Drops the packets that have waited too long, or that there is no room for.
@@ -143,8 +158,16 @@ impl Partial {
             pieces,
             received_bytes: 0,
             end: None,
+            count: None,
+            spacing: Spacing::Near,
             is_congested: false,
             is_not_ecn_capable: false,
+        }
+    }
+
+    fn note_spacing(&mut self, count: u32) {
+        if self.count.replace(count).is_some_and(|last| count.wrapping_sub(last) > MOST_BETWEEN + 1) {
+            self.spacing = Spacing::Scattered;
         }
     }
 
@@ -231,7 +254,7 @@ mod tests {
         let (mut fragments, mut dropped) = (Fragments::default(), Tally::default());
         let add = |piece: &Vec<u8>| {
             assert!(fragments.bytes <= MOST_BYTES + (1 << 17));
-            fragments.add(Default::default(), PEER, piece, &Routes::default(), &mut dropped)
+            fragments.add(Default::default(), PEER, piece, &Routes::default(), &mut dropped).map(|it| it.0)
         };
         let whole = pieces.into_iter().filter_map(add).collect();
         fragments.expire(Time::ZERO + TIMEOUT, &mut dropped);

@@ -787,6 +787,10 @@ fn only_a_source_that_is_surely_the_tiers_must_have_its_identification() {
     ] {
         let [source, destination] = [from, to].map(|it| it.parse().unwrap());
         let packet = IpPacket { source, destination, transport: Transport::Udp, payload: &[7; 3000] };
-        assert_eq!(policy.is_misassembled(&<IpPacket>::to_vec(&packet)), is_dropped, "{from}");
+        assert_eq!(
+            policy.is_misassembled(&<IpPacket>::to_vec(&packet), ferry_flows::Spacing::Near),
+            is_dropped,
+            "{from}"
+        );
     }
 }
