@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["N31", "N32"]
-harm = "outage"
-summary = "A coordinator whose clock is fast ends backends' drains early when it becomes the leader."
-when = "The leader changes during a drain with a deadline, and the new leader's wall clock is ahead."
-effect = "The backend's connections are reset early, by as much as the clock is ahead."
-remedy = "Keep the coordinators' clocks in step, for example with NTP."
+status = "mended"
 +++
 
 # fast-leader-ends-drain: a new leader with a fast clock ends drains early
@@ -18,7 +11,12 @@ A review of the fix for [drain-ends-early](drain-ends-early.md) found that this 
 The deadline is a time of day, and a new leader compares it with its own clock.
 
 ## Fix
-None has been tried. A new leader would have to learn how long the drain has lasted from something other than its own wall clock.
+While a drain has a deadline, the leader writes the time of day by which it judges that into the log's head. A new leader works out what is left from that time, plus the time since it read it, unless its own clock shows less.
+The head of format 7 has no such field. There a follower goes by the last batch that it saw arrive.
+
+## Cost
+A change of leader can lengthen a drain by about a tenth of a second. Time during which no coordinator runs at all no longer counts towards a drain, since one that starts cannot tell that from a fast clock.
 
 ## Tests
-- Expected to fail: `a_drain_does_not_end_early_under_a_new_leader_whose_clock_is_still_fast` in `crates/protocol/tests/rules/edits.rs`
+- `a_drain_does_not_end_early_under_a_new_leader_whose_clock_is_still_fast` in `crates/protocol/tests/rules/edits.rs`
+- `a_drain_ends_on_time_although_its_leader_changes_every_second` in `crates/protocol/tests/rules/edits.rs`

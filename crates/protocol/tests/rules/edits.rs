@@ -343,17 +343,59 @@ fn a_configuration_that_the_log_is_slow_to_call_too_large_is_refused_all_the_sam
     }
 }
 
-/// A coordinator starts at midnight with a clock that is an hour fast, and becomes the leader during a drain.
-fn assert_a_new_leader_lets_a_drain_go_on(is_set_right: bool) {
-    let draining = "'10.0.0.2:80', state = 'draining', drain_until = '1970-01-01T00:30:00Z'";
-    let tier = Tier::new(&SETTINGS.replace("'10.0.0.2:80'", draining));
-    let mut coordinator = Coordinator::new(ferry_wire::CoordinatorId(0), 1, tier.now, 3_600_000_000);
-    if is_set_right {
-        coordinator.handle_wall_clock(tier.now, 0);
+/// Makes a coordinator the leader of a log that has this head, in which a drain ends at this time of day. Gives the head
+/// that it has written a second later, and whether the drain has ended by then.
+fn lead_during_drain(mut coordinator: Coordinator, head: log::Head, until: &str) -> (log::Head, bool) {
+    let draining = format!("'10.0.0.2:80', state = 'draining', drain_until = '1970-01-01T{until}Z'");
+    let mut tier = Tier::new(&SETTINGS.replace("'10.0.0.2:80'", &draining));
+    let mut head = log::Head { index: 1, term: 0, format: Some(8), ..head };
+    for _ in 0..1000 {
+        tier.now = tier.now + ms(1);
+        let reply = match tier.poll(&mut coordinator).log {
+            Some(log::Request::Read { .. }) => {
+                let snapshot = Some(log::Snapshot { index: 1, bytes: ferry_wire::encode(&tier.cluster) });
+                Reply::Read { head, snapshot, batches: Vec::new() }
+            }
+            Some(log::Request::Write { head: written, .. }) => {
+                head = written;
+                Reply::Written
+            }
+            None => continue,
+        };
+        coordinator.handle_log(tier.now, reply);
     }
-    let mut bench = Bench::led_by(tier, coordinator);
-    (0..5).for_each(|_| bench.commit());
-    assert!(!bench.has_ended(2), "a drain of half an hour ended at once");
+    assert!(head.beat > 2);
+    (head, !coordinator.cluster().unwrap().table.removals.is_empty())
+}
+
+fn coordinator_at(unix_us: u64) -> Coordinator {
+    Coordinator::new(ferry_wire::CoordinatorId(0), 1, Tier::new("").now, unix_us)
+}
+
+/// Two coordinators start at midnight with clocks that are an hour fast, and lead in turn during a drain.
+fn assert_a_new_leader_lets_a_drain_go_on(is_set_right: bool) {
+    let (mut head, _) = lead_during_drain(coordinator_at(0), log::Head::default(), "00:30:00");
+    for _ in 0..2 {
+        let (mut coordinator, has_ended);
+        coordinator = coordinator_at(3_600_000_000);
+        if is_set_right {
+            coordinator.handle_wall_clock(Tier::new("").now, 0);
+            head = log::Head::default();
+        }
+        (head, has_ended) = lead_during_drain(coordinator, head, "00:30:00");
+        assert!(!has_ended, "a drain of half an hour ended at once");
+    }
+}
+
+#[test]
+fn a_drain_ends_on_time_although_its_leader_changes_every_second() {
+    let mut head = log::Head::default();
+    let ended = [0, 1, 2, 3, 4].map(|second| {
+        let has_ended;
+        (head, has_ended) = lead_during_drain(coordinator_at(second * 1_000_000), head, "00:00:03");
+        has_ended
+    });
+    assert!(matches!(ended, [false, false, _, _, true]), "{ended:?}");
 }
 
 #[test]
@@ -361,9 +403,13 @@ fn a_drain_does_not_end_early_under_a_new_leader_whose_clock_has_been_set_right(
     assert_a_new_leader_lets_a_drain_go_on(true);
 }
 
-// Known issue: journal/bugs/fast-leader-ends-drain.md
 #[test]
-#[should_panic(expected = "a drain of half an hour ended at once")]
 fn a_drain_does_not_end_early_under_a_new_leader_whose_clock_is_still_fast() {
     assert_a_new_leader_lets_a_drain_go_on(false);
+}
+
+#[test]
+fn a_file_cannot_announce_a_next_hop() {
+    let error = toml::from_str::<ferry_wire::tenant::Tenant>("vni = 5\nannounced = []").unwrap_err();
+    assert!(error.to_string().contains("not a setting"), "{error}");
 }

@@ -2,19 +2,21 @@
 //!
 //! A deadline is a time of day, so that it outlasts its leader. But a clock may be set forward, and a connection cannot be
 //! brought back. So the time that was left when this leader first saw the deadline must have passed too.
+//! A new leader works that time out by its predecessor's clock, if its own is ahead.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use ferry_wire::Time;
 use ferry_wire::api::ChangeTerms;
 use ferry_wire::config::Backend;
 use ferry_wire::log::Record;
+use ferry_wire::{Config, Time};
 
 use super::configure;
 use super::context::LeaderContext;
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LONGEST_WAIT: Duration = Duration::from_hours(365 * 24);
 
 #[derive(Default)]
 pub struct Drains {
@@ -24,6 +26,26 @@ pub struct Drains {
 }
 
 impl Drains {
+    /// Notes how long each new deadline has left, when the time of day is `unix_us`.
+    pub fn follow(&mut self, now: Time, unix_us: u64, config: &Config) {
+        let with_earliest = |deadline: SystemTime| {
+            let left = deadline.duration_since(time_of_day(unix_us)).unwrap_or_default().min(LONGEST_WAIT);
+            (deadline, self.earliest.get(&deadline).copied().unwrap_or(now + left))
+        };
+        let backends = config.vips.iter().flat_map(|vip| &vip.backends);
+        self.earliest = backends.filter_map(|it| it.drain_until).map(with_earliest).collect();
+    }
+
+    /// The latest time of day by which no drain would end earlier than it does under this leader. None if there is no drain.
+    pub fn clock_us(&self, now: Time, unix_us: u64) -> Option<u64> {
+        let by_drain = |(deadline, &earliest): (&SystemTime, &Time)| {
+            let running = deadline.duration_since(UNIX_EPOCH).ok().filter(|_| now < earliest);
+            let clock = running.and_then(|it| it.saturating_sub(earliest - now).as_micros().try_into().ok());
+            unix_us.min(clock.unwrap_or(u64::MAX))
+        };
+        self.earliest.iter().map(by_drain).min()
+    }
+
     /// The change of configuration that makes the backends gone whose deadlines have passed, if any have.
     pub fn decide(&mut self, context: &LeaderContext) -> Vec<Record> {
         let (now, config) = (context.now, context.cluster.config());
@@ -31,15 +53,10 @@ impl Drains {
             return Vec::new();
         }
         self.look_at = now + LOOK_EVERY;
-        let wall_clock = UNIX_EPOCH + Duration::from_micros(context.unix_us);
-        let with_earliest = |deadline: SystemTime| {
-            let left =
-                deadline.duration_since(wall_clock).unwrap_or_default().min(Duration::from_hours(365 * 24));
-            (deadline, self.earliest.get(&deadline).copied().unwrap_or(now + left))
-        };
-        let backends = config.vips.iter().flat_map(|vip| &vip.backends);
-        self.earliest = backends.clone().filter_map(|it| it.drain_until).map(with_earliest).collect();
+        self.follow(now, context.unix_us, config);
 
+        let (wall_clock, backends) =
+            (time_of_day(context.unix_us), config.vips.iter().flat_map(|vip| &vip.backends));
         let is_due = |backend: &Backend| {
             backend.drain_until.is_some_and(|it| it <= wall_clock && self.earliest[&it] <= now)
         };
@@ -52,4 +69,8 @@ impl Drains {
         let terms = ChangeTerms { author: Some("a drain's deadline".into()), ..ChangeTerms::forced() };
         configure::decide(context, &config, &terms).unwrap_or_default()
     }
+}
+
+fn time_of_day(unix_us: u64) -> SystemTime {
+    UNIX_EPOCH + Duration::from_micros(unix_us)
 }
