@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["D86", "D99"]
 harm = "wrong answer"
 summary = "After a restore that no node and no switch's disk has outlived, a range's new holder can pass for the one in the backup."
-when = "A backup from before a range changed hands is restored, every switch and instance has restarted, and no switch has its disk. Or the only survivor is heard after the slots have been dealt out, and until then. Or an older backup was restored first, during an upgrade that is not finalized."
+when = "A backup from before a range changed hands is restored, every switch and instance has restarted, and no switch has its disk. Or the only survivor is heard after the slots have been dealt out, and until then. Or an older backup was restored first, while nodes of format 7 still ran."
 effect = "The new holder passes for the old one: the NAT log names the wrong customer, and answers go to the old `mac`."
 remedy = "Take a backup after each such change, and leave the nodes running for a restore. If none survived, nor any switch's disk, repeat the later changes before the router sends traffic again."
 +++

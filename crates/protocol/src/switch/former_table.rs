@@ -33,9 +33,7 @@ impl FormerTable {
 
     /// Whether a tier that has this table may need it.
     fn matters_to(&self, present: &RoutingTable) -> bool {
-        present.identity != self.table.identity
-            && present.identity.tier == self.table.identity.tier
-            && present.slots.iter().all(|slot| slot.epoch == Epoch(0))
+        present.identity != self.table.identity && present.slots.iter().all(|slot| slot.epoch == Epoch(0))
     }
 
     pub fn handle_order(&mut self, from: CoordinatorId, order: &Order) {

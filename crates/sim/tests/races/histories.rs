@@ -3,7 +3,7 @@
 use ferry_sim::fault::{Connections, Harm, Severs, Site, Way};
 use ferry_sim::{Backup, Branch, Setup, ms};
 use ferry_wire::api::{Goal, OldTier, Request, Response, Status};
-use ferry_wire::config::{Connectionless, Route};
+use ferry_wire::config::{Backend, Connectionless, Route, Vip};
 use ferry_wire::{NodeId, Side, SlotId, SwitchId};
 
 use crate::script::{A, B, C, COORDINATORS, FOR_GOOD, STALLS, SWITCHES, Script, cut, mute, s, switch};
@@ -536,4 +536,19 @@ fn a_recovered_switch_stays_though_it_is_cut_off_from_its_workers_for_three_seco
         script.now(&SWITCHES, cut(&[A, B, C]), s(3));
         assert_eq!(script.wait(s(10)).servers(0), [A], "the tier stays down (recovered: {recovers})");
     }
+}
+
+#[test]
+fn a_new_tier_takes_the_old_backends_ports_from_the_switches_disks() {
+    let mut script = Script::new();
+    let nodes = all_but(&script, &[]);
+    script.configure(|config| {
+        let backends = vec![Backend::new(([10, 9, 9, 9], 5060).into(), 1)];
+        let vip = Vip::new(([198, 51, 100, 99], 5060).into(), backends);
+        config.vips.push(Vip { tenant: Some("default".into()), ..vip });
+    });
+    script.wait(s(3)).lose_the_log().restart(&nodes).skip(s(1)).init(OldTier::Stopped);
+    script.wait(s(1)).begin(Goal::Scale(2)).takes_over(s(8));
+    assert!(script.world.cluster().table.steered_ports().any(|(port, ..)| port.1.port() == 5060));
+    script.end();
 }
