@@ -1,5 +1,12 @@
 +++
-status = "mended"
+status = "open"
+severity = "medium"
+harm = "refusal"
+summary = "An instance that starts beside a dead switch, and gets its first slots by a failover, waits the router's hold time again."
+breaks = ["B16", "D94"]
+when = "An instance starts while a switch is dead, and inherits slots before any has been moved to it."
+effect = "Its new UDP is refused, DNS for up to 39 s from its start."
+remedy = "`ferry forget` the switch first."
 +++
 
 # dead-switch-newcomer: an instance that starts beside a dead switch waits the router's hold time again
@@ -21,7 +28,12 @@ It does not if that switch has ever answered it, or it has been told that the sw
 
 A few bytes in an offer for each silent switch. A source that runs a build of format 7 does not say, so its destination waits as before.
 
+## What is left
+
+A review found that a successor gets no offer, so one that has only just started still waits. The leader or the switches would have to tell it. That has not been built.
+
 ## Tests
 
 - `nor_does_a_move_to_one_that_has_started_since` in `crates/sim/tests/races/dead_switch.rs`
 - `a_new_worker_knows_that_the_router_has_left_a_switch_that_died_long_ago` in `crates/protocol/src/age/routing.rs`
+- Expected to fail: `nor_does_a_failover_to_one_that_has_started_since` in `crates/sim/tests/races/dead_switch.rs`

@@ -1,6 +1,6 @@
 +++
 status = "open"
-severity = "low"
+severity = "medium"
 breaks = ["B4", "D102"]
 harm = "wrong answer"
 summary = "If the log and most switches are restored from snapshots during a partition, a fenced instance can serve again."

@@ -78,6 +78,22 @@ fn nor_does_a_move_to_one_that_has_started_since() {
     assert_eq!(open_for(script, s(20)).len(), 100, "it waits again");
 }
 
+// Known issue: journal/bugs/dead-switch-newcomer.md
+#[test]
+#[should_panic(expected = "it waits again")]
+fn nor_does_a_failover_to_one_that_has_started_since() {
+    let script = &mut few_ports();
+    script
+        .now(&SWITCHES[..1], Harm::Crash, FOR_GOOD)
+        .wait(s(45))
+        .now(&[B, C], Harm::Crash, ms(10))
+        .wait(s(2));
+    assert_eq!(script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(10)).servers(SLOT.0), [B]);
+    let flow = script.world.traffic.open(SLOT, true, false);
+    script.run_on(ms(200));
+    assert!(script.world.traffic.is_answered(flow), "it waits again");
+}
+
 /// Until the router leaves it, every packet of every open flow goes to the frozen switch. After that the clients wait for
 /// nearly a timeout. New flows want their ports all the while.
 #[test]
