@@ -16,9 +16,13 @@ pub const LONGEST_BACKLOG: Duration = Duration::from_millis(250);
 
 const FAULTS: [LinkFault; 3] = [LinkFault::Slow, LinkFault::Lossy, LinkFault::Reordering];
 
-/// For each of [`FAULTS`].
 #[derive(Default)]
-pub struct Fitness([Sightings; 3]);
+pub struct Fitness {
+    /// For each of [`FAULTS`].
+    sightings: [Sightings; 3],
+    /// Since it was last taken.
+    shortest_round_trip: Option<Duration>,
+}
 
 #[derive(Default)]
 struct Sightings {
@@ -30,12 +34,22 @@ struct Sightings {
 impl Fitness {
     /// The link has seen a sign of this.
     pub fn note(&mut self, fault: LinkFault) {
-        self.0[fault as usize].is_new = true;
+        self.sightings[fault as usize].is_new = true;
+    }
+
+    #[inline]
+    pub fn note_round_trip(&mut self, took: Duration) {
+        self.shortest_round_trip = Some(self.shortest_round_trip.map_or(took, |it| it.min(took)));
+    }
+
+    /// None if nothing has been acknowledged since the last call.
+    pub fn take_shortest_round_trip(&mut self) -> Option<Duration> {
+        self.shortest_round_trip.take()
     }
 
     /// Counts what has been noted since the last call, unless the link has been `disturbed`. Returns the faults to report.
     pub fn review(&mut self, now: Time, is_disturbed: bool) -> impl Iterator<Item = LinkFault> {
-        for it in &mut self.0 {
+        for it in &mut self.sightings {
             if now - it.last_at >= REMEMBERED {
                 it.count = 0;
             }
@@ -43,7 +57,7 @@ impl Fitness {
                 (it.count, it.last_at) = (it.count.saturating_add(1), now);
             }
         }
-        let shown = FAULTS.map(|fault| self.0[fault as usize].count >= SIGHTINGS);
+        let shown = FAULTS.map(|fault| self.sightings[fault as usize].count >= SIGHTINGS);
         FAULTS.into_iter().filter(move |&fault| shown[fault as usize])
     }
 }

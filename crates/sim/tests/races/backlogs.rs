@@ -251,3 +251,25 @@ fn expect_no_delay_with_words_lost_for(span: Duration) {
         .unwrap_or_default();
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");
 }
+
+#[test]
+fn the_status_names_a_link_whose_packets_take_over_half_a_second() {
+    let mut script = Script::new();
+    script.wait(s(1)).world.checker.allow_any_delay();
+    script.world.nodes.iter_mut().filter(|node| A == node.id.into()).for_each(|a| a.fabric_delay = ms(550));
+    script.run_on(s(20));
+    assert_eq!(script.serving(), [0]);
+    assert!(script.status().problems.iter().any(|it| it.topic == "network"), "the status names no problem");
+}
+
+// Known issue: journal/bugs/far-spare.md
+#[test]
+#[should_panic(expected = "the far spare was filled")]
+fn a_scale_prefers_a_spare_that_is_near_the_switches() {
+    let mut script = Script::new();
+    script.wait(s(1)).world.checker.allow_any_delay();
+    script.world.nodes.iter_mut().filter(|node| B == node.id.into()).for_each(|b| b.fabric_delay = ms(300));
+    script.wait(s(5)).grow().run_on(s(10));
+    assert_eq!(script.serving().len(), 2);
+    assert_eq!(script.serving(), [0, 2], "the far spare was filled");
+}

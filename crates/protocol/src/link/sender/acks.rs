@@ -54,6 +54,7 @@ impl Link {
                 self.catch_up.begin(now, now - self.quiet_since);
             }
             let sent_after = self.succession.date_mark(mark);
+            self.fitness.note_round_trip(before(now, late) - sent_after);
             self.succession.handle_ack(sent_after, before(now, late), timing);
             self.window.handle_arrived(now, self.arrived..mark, timing);
             self.echoes.open(now, self.arrived..mark);

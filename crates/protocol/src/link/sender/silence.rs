@@ -83,15 +83,16 @@ impl Link {
     /// How the network to its worker falls short, if it does. A switch asks this with each report.
     pub fn review_fitness(&mut self, now: Time, timing: &Timing) -> Vec<(WorkerId, LinkFault)> {
         let has_more = self.has_unsent() || self.admission.waiting_bytes() > 0;
-        if has_more && now - self.oldest_accepted() > LONGEST_BACKLOG {
+        // After a stall or a cut the first answers are late. Only on a long path are they all.
+        let is_far = self.fitness.take_shortest_round_trip() >= Some(timing.silence() / 2);
+        if is_far || has_more && now - self.oldest_accepted() > LONGEST_BACKLOG {
             self.fitness.note(LinkFault::Slow);
         }
         // A worker that is behind is the limit itself, and its socket may overflow.
         let is_disturbed = self.address.is_none()
             || self.has_ring()
             || self.admission.is_behind()
-            || self.is_behind(now, timing)
-            || self.succession.may_have_successor(now);
+            || !is_far && (self.is_behind(now, timing) || self.succession.may_have_successor(now));
         self.fitness.review(now, is_disturbed).map(|fault| (self.owner.worker, fault)).collect()
     }
 
