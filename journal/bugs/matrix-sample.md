@@ -21,6 +21,8 @@ Neither is traced. The same lateness in five runs suggests that the kernel stopp
 
 The second fits [core-wait](core-wait.md). A delay counts from a packet's scheduled time, so it includes the runner's own lateness.
 
+A later run, on a host that stole 11 to 34% of the time, had delays of 54 to 74 ms. It also showed [complete-with-dead-instance](complete-with-dead-instance.md), which is mended.
+
 ## Fix
 None. A failed scenario test now keeps its report and its processes' logs, and prints their folder.
 

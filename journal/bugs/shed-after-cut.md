@@ -42,5 +42,6 @@ It fits [crowded-rescale](crowded-rescale.md), since slots were then moving to t
 At fb25394a, with the fix, `audit:udp` (seed 730008) and `audit:mixed` (seed 370513) [lost 348 and 277 packets](../runs/promise-runs.md), on a machine with much stolen time.
 At 1f2b04bf, in one of nine audits with a development build, switches shed 350 during a cut of 0.9 s. That audit had two cores, and the instance waited for one over 60% of the time.
 So a worker that waits for a core probably still passes for overloaded. That is inferred.
+[short-stalls](short-stalls.md) has since mended that for waits of 10 ms or more, but these audits have not been run again.
 
 No quick test shows what is left: it has needed minutes of real processes on too few cores, and does not come in every run. `tools/promises/run audit:udp audit:mixed` has shown it.

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D39"]
-harm = "lost packets"
-summary = "Under overload, moving slots can rarely be shed a few packets more than their share."
-when = "Slots move while their worker is overloaded. One simulated seed shows it."
-effect = "The moving slots lost 17 packets more than equally heavy senders in the worker's other slots would have."
-remedy = "Grow the tier before it is overloaded."
+status = "mended"
 +++
 
 # stale-weights: a switch sheds by counts that are out of date
@@ -15,10 +8,14 @@ remedy = "Grow the tier before it is overloaded."
 A run of fresh overload seeds found it, in seed 1000001942000063.
 
 ## Cause
-A switch counts each sender's share of a queue again only once half of the queue is new. The checker finds no bias in this seed if it counts in the same way, so old counts are the likely cause. That was not traced further.
+A switch counted each sender's share of a queue again only once half of the queue was new. A sender that had stopped could still rank as the heaviest when another had three times its packets there.
 
 ## Fix
-None has been tried. To count more often would cost time in an overloaded switch.
+It counts again once an eighth is new. That also changes the course of every overloaded seed, so it is the unit test that shows the fix, and not the seed.
+
+## Cost
+A switch that is shedding counts four times as often. That was not timed.
 
 ## Tests
-`the_seed_in_which_a_switch_sheds_by_old_counts_passes` in `crates/sim/tests/seeds.rs` is expected to fail.
+- `a_sender_that_has_stopped_is_soon_no_longer_the_heaviest` in `crates/protocol/src/overload/queue.rs`
+- `the_seed_in_which_a_switch_sheds_by_old_counts_passes` in `crates/sim/tests/seeds.rs`

@@ -170,9 +170,7 @@ fn every_overloads_queue_is_short() {
     assert_eq!(failures, [[].into(), [].into()]);
 }
 
-// Known issue: journal/bugs/stale-weights.md
 #[test]
-#[should_panic(expected = "moving slots shed 17 packets more than their workers' others would have")]
 fn the_seed_in_which_a_switch_sheds_by_old_counts_passes() {
     if let Err(violation) = run(ON_RINGS + 1942000063, None, Detail::Nothing).verdict {
         assert_breaks_only(&violation, Promise::FairShedding);

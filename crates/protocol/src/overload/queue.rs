@@ -16,6 +16,9 @@ const BLOCK_BYTES: usize = 32 << 10;
 /// When it arrived, how many milliseconds later it was read, its slot, its sender, its side, its length,
 /// and whether it has left an overload.
 const HEADER_BYTES: usize = 8 + 2 + 4 + 8 + 4 + 2 + 1;
+/// The senders are counted again once this part of the queue has come or gone, so that an eighth of it is new. With older
+/// counts, a sender that has stopped would be shed in place of one that has begun.
+const RECOUNT_DIVISOR: u32 = 4;
 
 /// A packet that has no number yet.
 #[derive(Clone, Copy)]
@@ -58,7 +61,7 @@ impl Queue {
                 std::iter::successors(read(&block[start..]), |&(_, rest)| read(rest))
             });
             self.senders.count(self.packets, all.map(|(it, _)| (it.sender, it.side)));
-            self.changes_left = self.packets;
+            self.changes_left = self.packets.div_ceil(RECOUNT_DIVISOR);
         }
         Some(self.senders.rank(sender, network))
     }
@@ -206,6 +209,23 @@ mod tests {
         (0..1000).for_each(|_| queue.pop());
         assert_eq!(queue.packets(), 1003);
         assert_eq!(numbers_in(queue), numbers[1000..]);
+    }
+
+    /// One sender fills the queue and stops, and another takes its place.
+    #[test]
+    fn a_sender_that_has_stopped_is_soon_no_longer_the_heaviest() {
+        let length = 1000;
+        for stops_at in (0..length).step_by(50) {
+            let (one, mut queue) = (queue_of([1]), Queue::default());
+            let of = |source| Waiting { sender: Sender { source, target: 0 }, ..one.front().unwrap() };
+            (0..length).for_each(|_| queue.push(of(0)));
+            for turn in 0..stops_at + length * 3 / 4 {
+                queue.rank_of_front();
+                queue.pop();
+                queue.push(of((turn >= stops_at).into()));
+            }
+            assert!(!queue.rank_of_front().unwrap().is_heavy, "with a quarter of the queue, {stops_at}");
+        }
     }
 
     #[test]
