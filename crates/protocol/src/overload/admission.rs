@@ -345,6 +345,15 @@ impl Admission {
         }
     }
 
+    /// An acknowledgement `took` no longer than this. A window that a fault has stretched must not stay so, or the next
+    /// overload would fill it.
+    #[inline]
+    pub fn note_round_trip(&mut self, took: Duration) {
+        if self.round_trip_s > 0.0 && self.waiting_bytes == 0 {
+            self.round_trip_s = self.round_trip_s.min((2 * took).max(BUDGET).as_secs_f32());
+        }
+    }
+
     /// Stretches the window that has just come. A packet that is processed stays outstanding for this mean `delay` of its ack.
     pub fn allow_for_acks(&mut self, delay: Duration) {
         self.window =

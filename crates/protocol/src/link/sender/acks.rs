@@ -54,7 +54,9 @@ impl Link {
                 self.catch_up.begin(now, now - self.quiet_since);
             }
             let sent_after = self.succession.date_mark(mark);
-            self.fitness.note_round_trip(before(now, late) - sent_after);
+            let round_trip = before(now, late) - sent_after;
+            self.fitness.note_round_trip(round_trip);
+            self.admission.note_round_trip(round_trip);
             self.succession.handle_ack(sent_after, before(now, late), timing);
             self.window.handle_arrived(now, self.arrived..mark, timing);
             self.echoes.open(now, self.arrived..mark);

@@ -65,6 +65,11 @@ impl Link {
         let settled;
         (settled, self.retransmit_at) = self.settle_echoes(turn.now);
 
+        // A busy worker takes long to work off what came out of turn. While it advances, copies would only fill its socket.
+        let line_moves_until = match self.admission.is_behind() {
+            true => self.oldest.1 + least_timeout(turn.timing) * 4,
+            false => Time::ZERO,
+        };
         let mut is_behind_loss = false;
         for position in 0..self.sent {
             let timeout = self.timeout(position, turn.timing);
@@ -92,6 +97,8 @@ impl Link {
                 turn.fabric.handle_repair(turn.now, to, pieces.bytes, sent_at, |it| self.window.time_for(it));
             }
             let excused_until = bundle.excused_until.min(bundle.sent_at + LONGEST_BACK_OFF);
+            let is_in_line = position > 0 && !is_lost && !bundle.set_aside;
+            let excused_until = if is_in_line { excused_until.max(line_moves_until) } else { excused_until };
             let due = (bundle.sent_at + timeout).max(excused_until).min(last_chance);
             let due = due.max(self.window.next_at).max(self.catch_up.next_at);
             if due > turn.now {

@@ -205,3 +205,29 @@ fn short_stalls_that_never_end_leave_a_short_queue() {
     let later = script.steal_core(A, 25).world.checker.longest_delay;
     assert!(at_first < ms(700) && later < ms(250), "{at_first:?}, and then {later:?}");
 }
+
+#[test]
+fn a_window_that_a_long_path_has_stretched_shrinks_once_the_path_is_short() {
+    let mut script = Script::with(setup());
+    let set_delay = |script: &mut Script, delay| {
+        script.world.nodes.iter_mut().find(|node| A == node.id.into()).unwrap().fabric_delay = delay
+    };
+    script.world.checker.allow_any_delay();
+    set_delay(&mut script, ms(150));
+    script.offer(0.6, EVEN).wait(s(3)).offer(0.0, EVEN).wait(ms(800));
+    set_delay(&mut script, Duration::ZERO);
+    script.wait(ms(500)).world.checker.longest_delay = Duration::ZERO;
+    let longest = script.offer(4.0, EVEN).wait(s(1)).world.checker.longest_delay;
+    assert!(longest < ms(200), "{longest:?}");
+}
+
+/// One datagram of a steep overload is lost, so all that the worker has queued is out of turn.
+#[test]
+fn a_busy_worker_is_not_sent_again_what_it_has_yet_to_come_to() {
+    // Switch 1 shares no host with the worker.
+    let rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
+    let mut script = Script::with(Setup { rings, packet_cost: us(100), ..Setup::plain(1) });
+    script.offer(2.0, [0, 1, 0]).wait(ms(40)).now(&SWITCHES[1..2], cut(&[A]), us(300)).wait(ms(500));
+    let resent = script.counter(SWITCHES[1], "resent_packets_total");
+    assert!(resent < 100, "{resent} packets were sent again");
+}
