@@ -590,6 +590,39 @@ mod tests {
         assert_eq!(spared_and_shed(Duration::from_millis(290), Duration::ZERO), (0, [4950, 50]));
     }
 
+    /// All have waited 90 ms when the worker begins to drain. The window stays full.
+    // Known issue: journal/bugs/rescale-sheds-light-senders.md
+    #[test]
+    #[should_panic(expected = "light senders were shed")]
+    fn a_source_that_begins_to_drain_shortens_light_senders_deadlines_gradually() {
+        let (mut admission, at) =
+            (Admission::new(Time::ZERO, 3), |ms| Time::ZERO + Duration::from_millis(ms));
+        let mut shed = [0, 0];
+        for ms in (0..=2100).step_by(10) {
+            for n in (0..500).filter(|_| ms == 2000) {
+                let is_light = n % 100 == 0;
+                admission.push(Waiting {
+                    arrived_at: at(ms),
+                    unread_for: Duration::ZERO,
+                    has_left_overload: false,
+                    slot: SlotId(0),
+                    sender: Sender { source: is_light.into(), target: 0 },
+                    side: Side::Outside.into(),
+                    packet: &[is_light.into()],
+                });
+            }
+            let load = if ms < 2090 { Load::Overloaded } else { Load::Draining };
+            let lag = Lag { oldest: at(2000), has_stalled: false, took_over_at: None };
+            admission.handle_admit(at(ms), Some(Admit { window: 60, load }), 500, Some(lag));
+            admission.shed(at(ms), 0.0, |packet, _| shed[usize::from(packet[0])] += 1);
+        }
+        assert_eq!(shed[1], 0, "light senders were shed");
+        let backlog = admission.lend();
+        admission.pop(backlog);
+        admission.shed(at(2100), 0.0, |packet, _| shed[usize::from(packet[0])] += 1);
+        assert_eq!(shed, [99, 0], "the flood behind the first light packet is shed");
+    }
+
     #[test]
     fn an_overload_before_a_rest_is_no_reason_to_shed() {
         let shed_after_a_rest_of = |rest_ms: u64| {

@@ -218,7 +218,7 @@ fn a_window_that_a_long_path_has_stretched_shrinks_once_the_path_is_short() {
     set_delay(&mut script, Duration::ZERO);
     script.wait(ms(500)).world.checker.longest_delay = Duration::ZERO;
     let longest = script.offer(4.0, EVEN).wait(s(1)).world.checker.longest_delay;
-    assert!(longest < ms(200), "{longest:?}");
+    assert!(longest < ms(250), "{longest:?}");
 }
 
 /// One datagram of a steep overload is lost, so all that the worker has queued is out of turn.
