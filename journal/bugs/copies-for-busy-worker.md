@@ -18,4 +18,4 @@ While a busy worker keeps acknowledging a link's oldest bundle, the bundles behi
 If an acknowledgement from a busy worker is lost, its packets may take up the window for somewhat longer.
 
 ## Tests
-`a_busy_worker_is_not_sent_again_what_it_has_yet_to_come_to` in `crates/sim/tests/races/overload/stalls.rs`.
+`a_busy_worker_is_not_sent_again_what_it_has_yet_to_come_to` in `crates/sim/tests/open_seeds.rs` runs seed 1900000803, which fails without the fix. A change that redraws the seed would weaken it. A script that lost one datagram of an overload did not show the bug.

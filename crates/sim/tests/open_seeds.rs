@@ -17,3 +17,8 @@ fn a_worker_keeps_its_flows_while_no_other_is_in_reach() {
 fn nothing_is_shed_for_a_worker_that_is_not_overloaded() {
     assert_passes(1944001727);
 }
+
+#[test]
+fn a_busy_worker_is_not_sent_again_what_it_has_yet_to_come_to() {
+    assert_passes(1900000803);
+}

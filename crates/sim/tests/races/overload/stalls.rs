@@ -220,14 +220,3 @@ fn a_window_that_a_long_path_has_stretched_shrinks_once_the_path_is_short() {
     let longest = script.offer(4.0, EVEN).wait(s(1)).world.checker.longest_delay;
     assert!(longest < ms(250), "{longest:?}");
 }
-
-/// One datagram of a steep overload is lost, so all that the worker has queued is out of turn.
-#[test]
-fn a_busy_worker_is_not_sent_again_what_it_has_yet_to_come_to() {
-    // Switch 1 shares no host with the worker.
-    let rings = Some(Rings { is_mixed: true, ..Rings::PLAIN });
-    let mut script = Script::with(Setup { rings, packet_cost: us(100), ..Setup::plain(1) });
-    script.offer(2.0, [0, 1, 0]).wait(ms(40)).now(&SWITCHES[1..2], cut(&[A]), us(300)).wait(ms(500));
-    let resent = script.counter(SWITCHES[1], "resent_packets_total");
-    assert!(resent < 100, "{resent} packets were sent again");
-}
