@@ -285,6 +285,7 @@ impl Admission {
         // Grace serves the same purpose, so the two do not add up.
         let least = least.saturating_sub(self.credit.grace);
         let deadline_of = |rank: &Rank| match deadline(rank, least, is_draining) {
+            _ if is_short_of_memory && is_draining => deadline(rank, Duration::ZERO, true),
             usual if is_short_of_memory => deadline_in_shortage(rank, usual, store_used),
             usual => usual,
         };
