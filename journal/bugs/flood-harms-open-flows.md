@@ -1,5 +1,12 @@
 +++
-status = "mended"
+status = "open"
+severity = "high"
+breaks = ["B16", "D28"]
+harm = "security"
+summary = "A flood at one VIP costs other tenants' open flows their packets."
+when = "Anybody floods a VIP with new flows, at the default settings."
+effect = "At moments the switches shed other tenants' packets, of open flows too: at worst all of them."
+remedy = "Limit the flood upstream."
 +++
 
 # flood-harms-open-flows: a flood at one VIP costs other tenants' open flows their packets
@@ -9,6 +16,8 @@ The project's own check found it. In `flood:udp` at fb25394a, at worst 0 of anot
 At 1f2b04bf, on 29 cores that ran nothing else, at worst 187 of 200 open connections and 115 of 200 new ones passed, and over 2 million packets were shed.
 
 ## Cause
+The likely cause is mended. The bug stays open until `flood:udp` passes on a host where it used to fail.
+
 All of a worker's slots fill alike, so they all outgrew their tables at the same moment. A profile under a flood showed two kinds of peak. The indexes were all rebuilt together. And the blocks of records were all copied to fresh pages together, since the allocator cannot extend a block that is aligned to a cache line.
 At 300,000 new flows a second, a worker that was 29% busy was then 50 to 64% busy for up to a second. The dearer a host's page faults, the higher such a peak.
 
@@ -22,4 +31,4 @@ A turn that stalls on page faults also [no longer passes for an overload](short-
 A slot reserves two to four times the address space of its records, where it reserved up to twice. Pages that are not used take no memory. The index of a slot that has moved is a ninth larger on average.
 
 ## Tests
-`slots_that_fill_alike_do_not_grow_together` in `crates/flows/src/table/tests.rs`.
+`slots_that_fill_alike_do_not_grow_together` in `crates/flows/src/table/tests.rs` tests the change. No quick test shows the bug itself: `tools/promises/run flood:udp` has shown it.

@@ -15,7 +15,7 @@ Once a traffic thread fell behind, the lines grew longer, and it never caught up
 ## Fix
 The runner remembers which packet follows which in a flow that has had one shed, so it goes over each only once.
 
-With 24 switches on UDP, one worker at twice its capacity and `flow_zipf = 1.1`, the run used to be invalid, with delays of 28 s and the runner 5 s late. Now the runner was 22 ms late, and the longest delay was 253 ms, on six shared cores. The run with two million flows on a whole machine has not been repeated.
+With 24 switches on UDP, one worker at twice its capacity and `flow_zipf = 1.1`, the run used to be invalid, with delays of 28 s and the runner 5 s late. Now the runner was 22 ms late, and the longest delay was 253 ms, on six shared cores. That is still over the bound: see [rescue-regression](rescue-regression.md). Why 8a53ebb8 was spared has not been measured. The run with two million flows on a whole machine has not been repeated.
 
 ## Cost
 One entry in a hash table for each outstanding packet of such a flow.

@@ -220,3 +220,12 @@ fn a_window_that_a_long_path_has_stretched_shrinks_once_the_path_is_short() {
     let longest = script.offer(4.0, EVEN).wait(s(1)).world.checker.longest_delay;
     assert!(longest < ms(250), "{longest:?}");
 }
+
+// Known issue: journal/bugs/stalls-break-bound.md
+#[test]
+#[should_panic(expected = "amid short stalls")]
+fn short_stalls_that_never_end_delay_no_packet_by_over_250_ms() {
+    let mut script = Script::with(setup());
+    let longest = script.offer(0.8, EVEN).wait(s(1)).steal_core(A, 50).world.checker.longest_delay;
+    assert!(longest < ms(250), "{longest:?} amid short stalls");
+}
