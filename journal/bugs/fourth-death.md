@@ -4,7 +4,7 @@ severity = "medium"
 harm = "refusal"
 summary = "After a restore, or a slot's fourth failover in two minutes, DNS and pings are refused for two minutes."
 breaks = ["B16", "D49"]
-when = "The log is restored, or a slot has four failovers within `port_hold_down`. Older failovers count too, if the successor started within that time."
+when = "The log is restored, or a slot has four failovers within `port_hold_down`. Older failovers count too, if the successor started within that time and the slot had a failover shortly before it did."
 effect = "The slot translates no query or ping for up to `port_hold_down`, and not 5 s."
 remedy = "Wait, or lower `timeouts.port_hold_down`."
 +++
@@ -21,8 +21,11 @@ There are four orders of ports, and the fourth successor must wait until the fir
 
 ## Fix
 
-None yet. For the young successor, the leader could log when earlier failovers have aged. The rest needs more orders, which leaves each fewer ports.
+From format 8 the leader logs when a failover is older than the hold-down, and a worker that joins after that does not count it or any before it. That costs one record for each failover.
+
+The rest needs more orders, which leaves each fewer ports. After a restore nothing says which order the last owner had.
 
 ## Tests
 
-- `a_fourth_successor_takes_queries_after_their_timeout` in `crates/flows/tests/slot/limits.rs`
+- `nor_do_they_if_the_successor_has_only_just_heard_of_them` in `crates/protocol/tests/rules/successors.rs`
+- Expected to fail: `a_fourth_successor_takes_queries_after_their_timeout` in `crates/flows/tests/slot/limits.rs`

@@ -91,6 +91,7 @@ impl Transcript {
             Record::Preceded(by) => step(format_args!("preceded by {} switches", by.switches.len())),
             Record::Compared { .. } => step(format_args!("compared")),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
+            Record::Aged(lineage) => step(format_args!("aged {lineage}")),
             Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),
             Record::PortsQuiet(ports) => step(format_args!("quiet {ports:?}")),
             Record::Spread => step(format_args!("spread")),

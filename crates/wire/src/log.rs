@@ -206,6 +206,8 @@ pub enum Record {
         changes: crate::tenant::Changes,
         prefixes: Vec<ipnet::IpNet>,
     },
+    /// Sets [`RoutingTable::aged_lineage`]. Since format 8.
+    Aged(Epoch),
 }
 
 impl Record {

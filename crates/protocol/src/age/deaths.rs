@@ -2,6 +2,7 @@
 //!
 //! A successor hands out ports in the same order as the fourth owner before it. It must wait until that one's hold-downs
 //! would have ended. A worker that has only just joined, or has missed some deaths, dates them by when it heard.
+//! So the leader logs when they have become too old to matter.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -29,6 +30,13 @@ impl Deaths {
             known.died_by[usize::from(count.wrapping_sub(back) % PORT_ORDERS)] = Some(now);
         }
         known.count = count;
+    }
+
+    /// For a count whose deaths are all too old to matter.
+    pub fn note_aged(&mut self, slot: SlotId, count: u8) {
+        if count > 0 {
+            self.0.insert(slot, OfSlot { count, ..OfSlot::default() });
+        }
     }
 
     /// For how long, at least, nobody has had the order of the slot's latest successor.

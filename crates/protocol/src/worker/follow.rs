@@ -43,6 +43,9 @@ impl Life<'_> {
             if self.state.slots.placement(slot).is_none_or(|known| known.epoch >= placement.epoch) {
                 continue;
             }
+            if placement.lineage <= self.membership.table().aged_lineage {
+                self.state.deaths.note_aged(slot, self.membership.table().deaths[slot.index()]);
+            }
             self.state.deaths.note(self.now, slot, self.membership.table().deaths[slot.index()]);
             if placement.owner != self.state.me {
                 self.state.slots.place(slot, placement);

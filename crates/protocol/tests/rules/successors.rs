@@ -22,6 +22,10 @@ fn soon_takes_queries(deaths_before: u32, pause: Duration) -> bool {
         workers.send_table(B);
     }
     workers.tier.now = workers.tier.now + pause;
+    inherits_and_soon_takes_queries(workers)
+}
+
+fn inherits_and_soon_takes_queries(mut workers: Workers) -> bool {
     workers.tier.inherit(B, Epoch(1000), &[SLOT]);
     workers.send_table(B);
     workers.renew(B);
@@ -50,6 +54,18 @@ fn the_fourth_successor_within_a_hold_down_refuses_queries() {
 #[test]
 fn deaths_that_are_older_than_a_hold_down_cost_no_query() {
     assert!([3, 9, 300].into_iter().all(|deaths| soon_takes_queries(deaths, ms(120_000))));
+}
+
+/// B first hears of three deaths just before the fourth.
+#[test]
+fn nor_do_they_if_the_successor_has_only_just_heard_of_them() {
+    for (aged, takes_queries) in [(3, false), (4, true)] {
+        let mut workers = Workers::new("");
+        (2..5).for_each(|epoch| workers.tier.inherit(C, Epoch(epoch), &[SLOT]));
+        workers.tier.log(Record::Aged(Epoch(aged)));
+        workers.send_table(B);
+        assert_eq!(inherits_and_soon_takes_queries(workers), takes_queries);
+    }
 }
 
 #[test]
