@@ -101,8 +101,11 @@ pub fn port_tuple(ip: &ipv4::Header, payload: &[u8]) -> Result<Tuple, Discard> {
 
 #[inline(always)]
 pub fn port_key(network: Network, protocol: Protocol, tuple: Tuple, policy: &Policy) -> Key {
-    let from_outside =
-        select_unpredictable(policy.pool.receives(tuple.destination, protocol), Way::ToPublic, Way::ToVip);
+    let from_outside = select_unpredictable(
+        policy.pool.receives(tuple.source, tuple.destination, protocol),
+        Way::ToPublic,
+        Way::ToVip,
+    );
     let from_inside = select_unpredictable(
         policy.service_ports.contains(network, protocol, tuple.source),
         Way::FromBackend,

@@ -208,6 +208,8 @@ pub enum Record {
     },
     /// Sets [`RoutingTable::aged_lineage`]. Since format 8.
     Aged(Epoch),
+    /// Only [these senders](RoutingTable::held_senders) may be those of these held ports' earlier flows. Since format 8.
+    SendersHeld(Vec<[std::net::SocketAddrV4; 2]>),
 }
 
 impl Record {

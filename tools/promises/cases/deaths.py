@@ -123,6 +123,35 @@ def dns_socket(with_leader: bool = False) -> None:
         expect(served == 500, f"{served} of 500 were served when they tried again")
 
 
+@case("forward-opens", "N40", 25, "forward-never-opens")
+def forward_opens() -> None:
+    """A port that is forwarded just after a failover takes new clients, though one has sent to it all along."""
+    port, early, late = (PUBLIC, 51820), ("11.0.0.1", 9), ("11.0.0.2", 9)
+    with Tier('timeouts = { udp = "5s", port_hold_down = "5s" }', instances=1) as t:
+        with t.meanwhile(lambda *_: t.send(OUTSIDE, udp(early, port)), 0.2):
+            t.signal("KILL", "instance-0")
+            sleep(4)
+            t.must(f"config add-vip {PUBLIC}:51820 172.16.0.9:5182")
+            sleep(13)
+            t.burst(OUTSIDE, [udp(late, port)])
+        served = {it.src for it in passed(t.seen, BACKENDS, UDP)}
+        expect(served == {late}, f"the forward served {served or 'nobody'}")
+
+
+@case("tunnel-returns", "B16", 25, "endless-orphan")
+def tunnel_returns() -> None:
+    """A tunnel to a VIP's only backend comes back after a failover, though both ends go on sending."""
+    address, backend, client = ("198.51.100.2", 5182), ("172.16.0.9", 5182), ("11.0.0.1", 9)
+    with Tier('timeouts = { udp = "4s", port_hold_down = "4s" }', instances=1) as t:
+        t.must("config add-vip 198.51.100.2:5182 172.16.0.9:5182")
+        for turn in range(85):
+            if turn == 5:
+                t.signal("KILL", "instance-0")
+            t.burst(OUTSIDE, [udp(client, address)], wait=0.05)
+            answers = passed(t.burst(BACKENDS, [udp(backend, client)]), OUTSIDE, UDP)
+        expect({it.src for it in answers} == {address}, "the tunnel is still down after 16 s")
+
+
 @case("late-dns", "B7 D51", 18, before=24000, after=24000)
 @case("late-dns:full", "B7", 20, "late-dns", before=50000, after=50000)
 @case("late-dns:fuller", "B7", 20, "late-dns", before=56000, after=16000, wait=10.5)

@@ -201,6 +201,38 @@ fn a_limit_below_the_number_of_slots_holds_too() {
     assert!(balanced(&mut tier, (0..3000).map(|n| udp(nth(CLIENT, n), VIP))) <= 10, "over its limit");
 }
 
+#[test]
+fn a_forward_opens_for_all_but_those_who_have_sent_to_its_port_ever_since_a_failover() {
+    let (port, mut forward) = (end([203, 0, 113, 1], 51_820), config(1));
+    forward.vips.push(Vip::new(port.into(), vec![backend(1, 1)]));
+    for (moves_at_s, known_at_s) in [(None, 120), (Some(50), 170)] {
+        let (mut tier, mut table) =
+            (Tier::successor(&config(1)), table_after(ferry_wire::VERSION, &[&config(1), &forward]));
+        let mut known = None;
+        for second in 0..=known_at_s {
+            assert_eq!(known, None);
+            if moves_at_s == Some(second) {
+                tier = moved(tier, &config(1), Duration::ZERO);
+            }
+            tier.cx.policy = ferry_flows::Policy::of(&table);
+            for (sender, _) in
+                [(CLIENT, 5), (SERVER, 119)].into_iter().filter(|(_, gap_s)| second % gap_s == 0)
+            {
+                tier.send(Outside, &udp(sender, port));
+            }
+            known = tier.slots[0].held_for(port, &mut tier.cx);
+            tier.wait(SECOND);
+        }
+        assert_eq!(known, Some(vec![SERVER, CLIENT]));
+        table.apply(&ferry_wire::table::Change::SendersHeld(vec![[port, SERVER], [port, CLIENT]]));
+        tier.cx.policy = ferry_flows::Policy::of(&table);
+        assert_eq!(balanced(&mut tier, [SERVER, CLIENT].into_iter().map(|it| udp(it, port))), 0);
+        assert_eq!(tier.balances(&udp(nth(CLIENT, 1), port)), BACKEND);
+        tier.wait(SECOND * 121);
+        assert!(tier.slots[0].can_release(port, &tier.cx));
+    }
+}
+
 // Known issue: journal/bugs/forward-never-opens.md
 #[test]
 #[should_panic(expected = "still closed")]

@@ -178,6 +178,13 @@ impl Life<'_> {
         if !ports.is_empty() {
             self.membership.tell_leader(News::Vips(VipNews::HeldPorts(ports)));
         }
+        for (port, slot) in Vec::from_iter(cx.policy.held_ports()) {
+            if let Some(senders) =
+                slots.get(slot).filter(|it| !it.held).and_then(|it| it.flows.held_for(port, cx))
+            {
+                self.membership.tell_leader(News::Vips(VipNews::HeldFor(port, senders)));
+            }
+        }
     }
 
     fn begin_check(&mut self, CheckOrder { backend, tenant, check }: CheckOrder) {

@@ -63,6 +63,8 @@ pub enum VipNews {
     /// The draining backends of which it has seen a flow since its last such report. It sends this only while the table
     /// [has many](crate::table::RoutingTable::has_many_left_out) that were left out. Since format 8.
     Draining(Vec<SocketAddr>),
+    /// A held port, and all the senders that keep it from being released. Since format 8.
+    HeldFor(std::net::SocketAddrV4, Vec<std::net::SocketAddrV4>),
 }
 
 /// A VIP as the leader sees it. The counts begin again with each leader.

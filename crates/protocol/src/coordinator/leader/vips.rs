@@ -145,6 +145,7 @@ impl VipWatch {
             }
             VipNews::Streaming(ports) => self.former_ports.handle_news(ports),
             VipNews::Draining(backends) => self.former_ports.with_flows.extend(backends),
+            VipNews::HeldFor(port, senders) => self.held_ports.handle_senders(*port, senders),
             VipNews::HeldPorts(ports) => self.held_ports.handle_news(ports),
             VipNews::Counted { opened, refused } => {
                 opened

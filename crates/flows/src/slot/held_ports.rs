@@ -1,0 +1,81 @@
+//! When a VIP may have the UDP of a port that it has taken from the pool.
+//!
+//! The server of an earlier flow may still send to that port, and after a failover any early sender may be one. Some never
+//! stop. A slot has only digests of them, so it watches the port for a timeout to learn who they are.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddrV4;
+
+use ferry_wire::Time;
+use ferry_wire::format::FIRST_TAGGED;
+
+use super::Slot;
+use crate::Context;
+use crate::clock::Deadline;
+use crate::record::Kind;
+use crate::timeouts::Class;
+
+/// A port that has more stays held for all.
+const MOST_SENDERS: usize = 256;
+
+/// A worker's watches, by port. They do not move with a slot: its next owner begins afresh.
+#[derive(Clone, Debug, Default)]
+pub struct OldSenders(BTreeMap<SocketAddrV4, Watch>);
+
+#[derive(Clone, Debug)]
+struct Watch {
+    /// Shows that the slot has not been away.
+    taken_at: Time,
+    /// By then, whoever has not sent during the watch is no longer expected.
+    until: Deadline,
+    senders: BTreeSet<SocketAddrV4>,
+}
+
+impl OldSenders {
+    pub(super) fn note(&mut self, port: SocketAddrV4, sender: SocketAddrV4) {
+        if let Some(watch) = self.0.get_mut(&port).filter(|it| it.senders.len() <= MOST_SENDERS) {
+            watch.senders.insert(sender);
+        }
+    }
+}
+
+impl Slot {
+    /// Whether a VIP may take this port's UDP, because none can come any more for a flow of this owner's or of a dead one's.
+    pub fn can_release(&self, port: SocketAddrV4, cx: &Context) -> bool {
+        let settled_ns = self.settled_ns(Class::Udp, self.clock.read_ns(cx.now), cx);
+        !self.has_udp_flow(port)
+            && !self.ports.expects_udp(port, settled_ns, &cx.policy)
+            && !self.quarantine.expects_udp(settled_ns)
+    }
+
+    /// All the senders that keep a port from being released, once they are known. The first call begins a watch.
+    pub fn held_for(&self, port: SocketAddrV4, cx: &mut Context) -> Option<Vec<SocketAddrV4>> {
+        let (now_ns, taken_at) = (self.clock.read_ns(cx.now), self.clock.set_at());
+        let settled_ns = self.settled_ns(Class::Udp, now_ns, cx);
+        let Context { policy, old_senders: OldSenders(watches), .. } = cx;
+        if policy.format == FIRST_TAGGED || !policy.pool.is_held_for_all(port) || self.has_udp_flow(port) {
+            return None;
+        }
+        if let Some(watch) = watches.get(&port).filter(|it| it.taken_at == taken_at) {
+            if !watch.until.has_passed(settled_ns) || self.quarantine.expects_udp(settled_ns) {
+                return None;
+            }
+            if (1..=MOST_SENDERS).contains(&watch.senders.len()) {
+                return Some(watch.senders.iter().copied().collect());
+            }
+        }
+        let timeout_ns = |class| self.quarantine.timeout_ns(class, policy);
+        let until = Deadline::after(now_ns, timeout_ns(Class::Udp).max(timeout_ns(Class::DnsNtp)));
+        if !self.ports.expects_udp(port, until.as_ns(), policy) {
+            watches.insert(port, Watch { taken_at, until, senders: BTreeSet::new() });
+        }
+        if watches.len() > policy.pool.held.len() {
+            watches.retain(|port, _| policy.pool.held.contains(port));
+        }
+        None
+    }
+
+    fn has_udp_flow(&self, port: SocketAddrV4) -> bool {
+        self.table.find_port(port).is_some_and(|place| self.table.get(place).flow.kind == Kind::NatUdp)
+    }
+}
