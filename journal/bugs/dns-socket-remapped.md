@@ -4,7 +4,7 @@ severity = "low"
 harm = "wrong answer"
 summary = "A DNS or NTP socket can get a new port with no error, if its instance dies before it has reported the flow."
 breaks = ["B13"]
-when = "An instance dies within 0.1 s of a socket's third exchange, or within 0.35 s of a query that gets no answer. Or the report was lost, as in a flood or a restart of every coordinator. The socket then sends nothing until the successor has served for 5 s."
+when = "An instance dies within 0.1 s of a socket's third exchange, or within 0.35 s of a query that gets no answer. Or the report was lost, as in a flood or a restart of every coordinator, or format 7 is still active. The socket then sends nothing until the successor has served for 5 s."
 effect = "Its next query leaves from another port, or reaches another backend, with no error first. It is answered."
 remedy = "Raise `timeouts.dns_ntp`, which also refuses new lookups for that long after a failover."
 +++

@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["B16", "D49"]
 harm = "refusal"
 summary = "After a failover, a backend that has served several VIPs and keeps sending to a client can keep that client out for ever."
-when = "An instance dies, and a VIP's only backend goes on sending UDP to one of its clients. That backend has or may have had another VIP, or the client came through the NAT. A flood of such streams does it at any VIP."
+when = "An instance dies, and a VIP's only backend goes on sending UDP to one of its clients. That backend has had another VIP, or may have, as in a tier that was restored or upgraded from format 7, or the client came through the NAT. A flood of such streams does it at any VIP."
 effect = "That client's port is refused for as long as the backend sends."
 remedy = "Give each VIP a backend port of its own. Have the client use another port, or stop the sender."
 +++
@@ -42,10 +42,9 @@ either way, and would pass the other VIP's stream under this one's address. So f
 These stay barred, since the stream may be another's:
 
 - A client that came through the NAT, whose port may have another tenant by now.
-- In a tier with several VIPs, the backends that are listed when format 8 is finalized, if the configuration had ever changed. So do those that are listed when a restore finds that the lost log had other changes.
-- All backends, once over 2,048 entries are of backends that are still listed.
+- Every backend, once the table may lack an entry. That is after a restore, after 2,048 entries, and after an upgrade from format 7 if the tier has had several VIPs and a change of configuration.
 
-The table can lack a backend's earlier VIP: if it was unlisted when format 8 was finalized, if 2,048 others have left since, or if no node of a lost log survives. A stream that has lasted since then passes, once the same port of its client calls the backend's new VIP after a failover.
+To forget only the oldest entries was built first. A review showed that an old VIP's stream could then pass in a new one's name.
 
 ## Cost
 Reasoned. For each of the three kinds of flow, up to 260 kB more in a slot, and 9 bytes for each of its public ports beyond 4,096. A forger can cause all that after a death, and `max_flows` does not count it.

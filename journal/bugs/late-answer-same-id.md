@@ -18,7 +18,7 @@ The balancer's notes of identifiers die with its slot. The NAT kept the port fro
 The NAT holds each identifier down towards all VIPs, or the whole port if a flow had more identifiers than its record holds. A port that has lately asked one VIP goes to another's lookup only under a new identifier, and the NAT passes that flow no answer with an old one.
 A VIP at another port counts too, if it shares a backend with one at port 53 or 123. If the NAT's own slot dies, its successor uses other ports, since it has one order towards all these VIPs.
 
-This takes effect [once format 8 is finalized](unmended-in-format-7.md). A client outside the tier can still get, after a failover, a late answer to its own port's earlier query at another VIP, if it repeats the identifier.
+This takes effect [once format 8 is finalized](unmended-in-format-7.md). A client outside the tier [can still get](late-answer-other-vip.md), after a failover, a late answer to its own port's earlier query at another VIP, if it repeats the identifier.
 
 ## Cost
 

@@ -196,6 +196,20 @@ fn a_backend_may_have_served_any_vip_if_the_configuration_changed_under_format_7
     }
 }
 
+#[test]
+fn so_may_one_that_was_unlisted_then_or_that_a_lost_log_knew() {
+    let (own, mut other) = (with_one_vip(0), with_one_vip(1));
+    other.vips[0].backends = vec![backend(2, 1)];
+    let mut table = table_after(7, &[&config(1), &other]);
+    table.slots[0].epoch = RoutingTable::FIRST_EPOCH;
+    table.apply(&Change::Finalized { format: VERSION });
+    table.apply(&Change::Configured { config: own.clone().into() });
+    assert!(!comes_back_under(&table, CLIENT));
+    let mut restored = table_after(VERSION, &[&own]);
+    restored.identity.history += 1;
+    assert!(!comes_back_under(&restored, CLIENT));
+}
+
 // Known issue: journal/bugs/endless-orphan.md
 #[test]
 #[should_panic(expected = "the tunnel never came back")]

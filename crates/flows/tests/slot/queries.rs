@@ -668,3 +668,14 @@ fn an_ntp_vip_passes_an_answer_that_repeats_either_timestamp_of_its_query() {
         assert_eq!(backend_passes(&mut tier, &ntp(origin, true)), passes, "{origin}");
     }
 }
+
+// Known issue: journal/bugs/late-answer-other-vip.md
+#[test]
+#[should_panic(expected = "the dead owner's answer passed")]
+fn a_successor_passes_an_outside_client_no_answer_of_another_vip_though_it_repeats_its_identifier() {
+    let mut successor = Tier::successor(&two_dns_vips(1));
+    successor.wait(SECOND * 9);
+    successor.balances(&udp(CLIENT, OTHER_DNS));
+    let verdict = successor.send(Backends, &datagram(BACKEND, CLIENT, &dns(1, true))).0;
+    assert_ne!(verdict, Verdict::Forward(Outside), "the dead owner's answer passed");
+}

@@ -14,9 +14,9 @@ use crate::table::RoutingTable;
 /// A backend, and a VIP that it has left. None stands for any VIP.
 pub type FormerBackend = (ServicePort, Option<SocketAddr>);
 
-/// Beyond this many, the oldest that are no longer listed are forgotten, so that a snapshot stays inside one write to the log.
+/// So that a snapshot stays inside one write to the log.
 const MAX_FORMER_BACKENDS: usize = 2048;
-/// Stands for all, once too many of them are still listed.
+/// Stands for all, once the list would be too long or may lack one.
 const EVERY_BACKEND: FormerBackend =
     (ServicePort(None, SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0))), None);
 
@@ -34,7 +34,9 @@ impl Config {
 impl RoutingTable {
     /// None if any backend may have served any VIP.
     pub fn known_former_backends(&self) -> Option<&[FormerBackend]> {
-        (self.format > FIRST_TAGGED && self.former_backends != [EVERY_BACKEND])
+        // A lost log may have had any.
+        let is_restored = self.identity != crate::Identity::at_founding(self.identity.tier);
+        (self.format > FIRST_TAGGED && !is_restored && self.former_backends != [EVERY_BACKEND])
             .then_some(&self.former_backends)
     }
 
@@ -46,13 +48,11 @@ impl RoutingTable {
         }
     }
 
-    /// For changes that this table has not followed: those of format 7, or of a lost log.
+    /// For the changes of format 7, which left no entries.
     pub(crate) fn doubt_backends(&mut self) {
         let udp = self.config.vips.iter().filter(|vip| vip.protocol != VipProtocol::Tcp);
         if udp.count() + self.narrowed_vips.len() + self.retired_vips.len() > 1 {
-            self.add_former_backends(
-                self.config.udp_backends().map(|(backend, _)| (backend, None)).collect(),
-            );
+            self.former_backends = vec![EVERY_BACKEND];
         }
     }
 
@@ -60,12 +60,9 @@ impl RoutingTable {
         if more.is_empty() || self.former_backends == [EVERY_BACKEND] {
             return;
         }
-        let (all, listed) =
-            (&mut self.former_backends, BTreeSet::from_iter(self.config.udp_backends().map(|it| it.0)));
+        let all = &mut self.former_backends;
         all.retain(|it| !more.contains(it));
         all.extend(more);
-        let excess = all.len().saturating_sub(MAX_FORMER_BACKENDS);
-        all.extract_if(.., |it| !listed.contains(&it.0)).take(excess).for_each(drop);
         if all.len() > MAX_FORMER_BACKENDS {
             *all = vec![EVERY_BACKEND];
         }
