@@ -73,14 +73,29 @@ impl Tiers {
         self.files.iter().map(is_foreign).collect()
     }
 
-    /// The lives of the tiers that ran beside another, or may have.
+    /// The lives of the tiers that ran beside another, or may have: the other's files for that time may be missing.
     pub fn mixed(&self) -> Vec<Gap> {
+        // If no file names the port, any tier may have it.
+        let mut trusted = self.relatives(self.own());
+        let first = self.relatives(self.spans.keys().take(1).copied().collect());
+        if trusted.is_empty() && self.spans.keys().all(|tier| first.contains(tier)) {
+            trusted = first;
+        }
         self.spans
             .iter()
-            .filter(|&(&tier, _)| self.beside(tier).next().is_some())
+            .filter(|&(&tier, _)| !trusted.contains(&tier) || self.beside(tier).next().is_some())
             .map(|(_, &span)| span)
-            .chain(self.later().map(|(_, span)| span))
             .collect()
+    }
+
+    /// These tiers, and all that have handed running workers to one of them or taken any over, however indirectly.
+    fn relatives(&self, mut tiers: BTreeSet<Identity>) -> BTreeSet<Identity> {
+        while let Some(file) =
+            self.files.iter().find(|file| !file.tiers.is_disjoint(&tiers) && !file.tiers.is_subset(&tiers))
+        {
+            tiers.extend(&file.tiers);
+        }
+        tiers
     }
 
     /// The tiers that began after the logs of the port's own end, and took over none of its workers. The port's tier may still

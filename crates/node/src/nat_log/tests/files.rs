@@ -147,6 +147,22 @@ fn nor_does_another_tiers_file_that_spans_its_restore() {
     assert!(ask(&[&east[0], &east[1], &west(1000)], 1500).contains("gap"));
 }
 
+/// The flow's own file is missing, so nothing shows which of the two tiers has the port.
+#[test]
+fn nor_do_they_say_that_nobody_had_a_port_which_no_file_names() {
+    let (east, west) = (files_of_tier(1, 1, false, &[]), files_of_tier(2, 1000, false, &[]));
+    assert_eq!(ask(&[&west[0], &west[1]], 1500), "nobody");
+    for at in [500, 1500] {
+        assert!(ask(&[&east[0], &east[1], &west[0], &west[1]], at).contains("gap"), "at {at}");
+    }
+}
+
+#[test]
+fn nor_do_they_speak_for_a_time_whose_own_files_have_been_pruned() {
+    let (east, west) = (files_of_tier(1, 1, false, &[]), files_of_tier(2, 1000, false, &[(1100, opened(1))]));
+    assert!(ask(&[&east[0], &east[1], &west[1]], 500).contains("gap"));
+}
+
 /// Not even root can read a folder whose path is too long.
 #[test]
 fn a_folder_that_cannot_be_read_does_not_hide_the_others() {
