@@ -178,6 +178,48 @@ fn nor_does_a_roll_grow_the_tier_if_that_instance_is_the_only_one_that_serves() 
     assert_eq!((size.wanted, instances[0].slots, instances[0].cordoned), (1, 0, true));
 }
 
+/// The first roll stops after the restart that has lifted the cordon.
+#[test]
+fn a_new_roll_puts_back_a_cordon_that_an_abandoned_one_has_lifted() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 3, 0);
+    let restart = || {
+        tier.terminate(instance(0), TIMEOUT).and_then(|_| tier.restart(instance(0), Disk::Kept)).unwrap();
+        tier.wait_until_joined(TIMEOUT).unwrap();
+    };
+    shell.ok("drain 0");
+    shell.fails("roll --restart false", 1, "stopped at instance 0");
+    restart();
+    roll_with(&tier, |_| ()).unwrap();
+    assert!(status(&shell).instances[0].cordoned, "the cordon is lost");
+
+    restart();
+    roll_with(&tier, |_| ()).unwrap();
+    assert!(!status(&shell).instances[0].cordoned, "the operator's own restart has lifted it");
+    assert_eq!(status(&shell).serving(), 2);
+}
+
+#[test]
+fn a_lost_host_is_replaced_by_the_spare_and_not_by_an_instance_that_an_operator_has_drained() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    let tier = start(&shell, 3, 1);
+    shell.ok("drain 0");
+    for (id, flags) in [(0, ""), (3, " --resume"), (1, " --resume"), (2, " --resume --join-within 2s")] {
+        shell.fails(
+            &format!("roll --restart false{flags}"),
+            1,
+            &format!("instance {id}: the restart command failed"),
+        );
+        tier.terminate(instance(id), TIMEOUT).unwrap();
+        if id != 1 {
+            tier.restart(instance(id), Disk::Kept).unwrap();
+        }
+    }
+    shell.fails("roll --resume", 3, "not replaced: 1.");
+    let serving = status(&shell).instances.into_iter().filter(|it| it.slots > 0);
+    assert_eq!(Vec::from_iter(serving.map(|it| it.id.0)), [2, 3]);
+}
+
 #[test]
 fn a_roll_stops_once_a_new_process_has_crashed_although_the_tier_has_recovered() {
     let (_turn, shell) = (take_turn(), Shell::new());

@@ -24,6 +24,8 @@ const WAS_DRAINED: &str = "drained";
 const MAY_RETURN_FOR: Duration = Duration::from_hours(7 * 24);
 /// Marks one for an instance that an operator's drain had also left cordoned.
 const WAS_CORDONED: &str = "cordoned";
+/// Marks the drain that has put that cordon back.
+const CORDONED_AGAIN: &str = "recordoned";
 const POLL_EVERY: Duration = Duration::from_millis(25);
 
 pub struct Roll<'a> {
@@ -50,6 +52,8 @@ struct Step {
     drained: bool,
     was_drained: bool,
     was_cordoned: bool,
+    /// The roll has yet to put the cordon back.
+    owes_cordon: bool,
 }
 
 impl Step {
@@ -64,9 +68,10 @@ impl Step {
             _ => InstanceId(note?.parse().ok()?),
         };
         let drained = operation.goal == Goal::Drain(instance) && operation.outcome == Some(Outcome::Complete);
-        let was_cordoned = note == Some(WAS_CORDONED);
+        let owes_cordon = note == Some(WAS_CORDONED);
+        let was_cordoned = owes_cordon || note == Some(CORDONED_AGAIN);
         let was_drained = was_cordoned || note == Some(WAS_DRAINED);
-        Some(Self { began, size, instance, process, drained, was_drained, was_cordoned })
+        Some(Self { began, size, instance, process, drained, was_drained, was_cordoned, owes_cordon })
     }
 }
 
@@ -138,7 +143,8 @@ impl<'a> Roll<'a> {
                 self.check_replaced(&status)?;
                 // One that has been given slots since its drain is still listed as drained.
                 let lowers_size = old.slots > 0 && status.serving().max(2) <= status.size.wanted.into();
-                let note = if old.cordoned && !self.was_drained_by_a_roll(id)? {
+                let is_lifted = self.lifted_cordons()?.iter().any(|step| step.instance == id);
+                let note = if is_lifted || old.cordoned && !self.was_drained_by_a_roll(id)? {
                     WAS_CORDONED
                 } else if status.size.drained.contains(&id) && (old.cordoned || !lowers_size) {
                     WAS_DRAINED
@@ -217,7 +223,7 @@ impl<'a> Roll<'a> {
     fn restore_cordons(&self, attendant: &mut impl Attendant) -> Result<()> {
         for Step { instance, process, .. } in self.lifted_cordons()? {
             let wanted = self.client.status()?.size.wanted;
-            self.achieve(Goal::Drain(instance), process, WAS_CORDONED, attendant)?;
+            self.achieve(Goal::Drain(instance), process, CORDONED_AGAIN, attendant)?;
             // A tier that was short may have filled it already.
             if self.client.status()?.size.wanted < wanted {
                 self.achieve(Goal::Keep(wanted), process, &instance.to_string(), attendant)?;
@@ -227,17 +233,19 @@ impl<'a> Roll<'a> {
     }
 
     /// Its last steps for the instances that it found cordoned and that no longer are, unless a later command has put them to use.
+    /// It also has those of an abandoned roll, for instances that are still empty.
     fn lifted_cordons(&self) -> Result<Vec<Step>> {
         let (operations, status) = (self.client.history()?.operations, self.client.status()?);
         let last_step = |instance: &InstanceStatus| {
-            Step::read(operations.iter().rfind(|operation| match operation.goal {
+            let step = Step::read(operations.iter().rfind(|operation| match operation.goal {
                 Goal::Drain(id) | Goal::Fill(id) => id == instance.id,
                 Goal::Scale(_) => instance.slots > 0,
                 _ => false,
-            })?)
+            })?)?;
+            (step.began == self.began || step.owes_cordon && instance.slots == 0).then_some(step)
         };
         let steps = status.instances.iter().filter(|instance| !instance.cordoned).filter_map(last_step);
-        Ok(steps.filter(|step| step.began == self.began && step.was_cordoned).collect())
+        Ok(steps.filter(|step| step.was_cordoned).collect())
     }
 
     /// If an operator drained it, it is to stay empty.
