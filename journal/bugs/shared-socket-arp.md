@@ -1,21 +1,25 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B9", "D45"]
-harm = "lost packets"
-summary = "An instance that is out of descriptors can lose or reorder packets while its host waits for ARP."
-when = "An instance has more paths to next hops than half its limit on descriptors, and the host loses a link address, as it does when its carrier drops."
-effect = "On the paths that have no socket of their own, the kernel drops what exceeds `unres_qlen_bytes` until ARP is answered, and no counter shows it. The rest may be overtaken."
-remedy = "Raise the instance's limit on descriptors to ten times its workers times its next hops."
+status = "mended"
 +++
 
 # shared-socket-arp: paths that share a socket do not wait for ARP
 
+## How it showed
+It is what was left of [changed-core](changed-core.md) and [link-flap](link-flap.md), by a reading of the code. An instance with 256 descriptors and a hundred next hops then lost packets while one of them answered no ARP.
+
 ## Cause
-This is what is left of [changed-core](changed-core.md) and [link-flap](link-flap.md), by a reading of the code. A path learns that the link address is known when its socket has emptied. One dead next hop would keep a shared socket from ever doing that.
+A path learns from its own socket that the link address is known. A socket that paths share cannot tell whose datagrams the kernel still has.
 
 ## Fix
-None has been tried. It would take asking the kernel which neighbour each path uses, and following that entry's state.
+A path that shares a socket asks the kernel, by netlink, which neighbour its route uses and what state that is in. It keeps its packets until the address is known.
+If nothing has made the kernel look for the address yet, the path borrows a socket from a reserve, and sends its first packet as any other path does.
+If dead next hops hold the whole reserve, that one packet goes by the shared socket, and is lost if the kernel gives up.
+
+## Cost
+Two questions for each such path that sends, after each lost neighbour, and every 25 ms while it waits. Many kernels answer the second under the lock that changes to devices take, so those can delay a worker that is out of descriptors.
+The reserve is a 32nd of the descriptors, and each worker has one more. None of this was timed.
 
 ## Tests
-Expected to fail: `so_it_is_for_a_path_with_no_socket_of_its_own` in `crates/node/src/driver/egress/tests.rs`.
+- `nor_on_a_path_that_has_no_socket_of_its_own` in `crates/ferry/tests/commands/egress.rs`
+- `so_it_is_for_a_path_with_no_socket_of_its_own` in `crates/node/src/driver/egress/tests.rs`
+- `so_it_is_on_a_borrowed_socket_which_is_then_given_back` in `crates/node/src/driver/egress/tests.rs`

@@ -95,6 +95,13 @@ fn a_slow_link_drops_its_own_packets_and_holds_up_no_others() {
     eventually("it is no longer named", || !scene.shell.ok("status").contains("full link"));
 }
 
+/// Its process id.
+fn first_instance(scene: &Scene) -> String {
+    let processes = fs::read_to_string(scene.shell.dir().join(".ferry/processes")).unwrap();
+    let name = format!("{} ", Process::Instance(InstanceId(0)));
+    processes.lines().find_map(|line| line.strip_prefix(&name)?.split(' ').next()).unwrap().into()
+}
+
 /// Each of the routes has four paths, and the callers never say a word.
 #[test]
 fn neither_paths_nor_strangers_take_all_of_an_instances_descriptors() {
@@ -104,11 +111,7 @@ fn neither_paths_nor_strangers_take_all_of_an_instances_descriptors() {
         SECOND_ROUTE.replace(".0/24", &format!(".{host}/32")).replace("127.0.0.1", &format!("127.0.1.{host}"))
     };
     let (hop, routes) = (SecondHop::new(&scene), Vec::from_iter((1..=100).map(route)).join(", "));
-    let processes = fs::read_to_string(scene.shell.dir().join(".ferry/processes")).unwrap();
-    let line = processes
-        .lines()
-        .find_map(|line| line.strip_prefix(&format!("{} ", Process::Instance(InstanceId(0)))));
-    let pid = line.unwrap().split(' ').next().unwrap();
+    let pid = first_instance(&scene);
     sh(&format!("prlimit --pid {pid} --nofile={LIMIT}:{LIMIT}"));
     let settings = SETTINGS.replace("edge.routes = [", &format!("edge.routes = [{routes}, "));
     scene.shell.write("ferry.toml", &format!("mtu = 1500\n{settings}"));
@@ -125,14 +128,18 @@ fn neither_paths_nor_strangers_take_all_of_an_instances_descriptors() {
     }
 }
 
-fn hop_behind_a_cable(scene: &Scene) -> SecondHop {
-    let hop = SecondHop::new(scene);
+fn lay_a_cable() {
     // The rules make this host's packets take the cable, though the address is its own.
     sh("ip link add card type veth peer name router && ip link set card up && ip link set router up &&
         ip address add 10.9.0.1/32 dev card && ip address add 10.9.0.2/32 dev router &&
         cd /proc/sys/net/ipv4/conf && echo 1 | tee all/accept_local all/route_localnet && echo 0 | tee */rp_filter &&
         echo 2 > card/arp_announce && ip route add 10.9.0.2 dev card table 9 &&
         ip rule add pref 1 iif lo ipproto udp table 9 && ip rule add pref 2 table local && ip rule del pref 0");
+}
+
+fn hop_behind_a_cable(scene: &Scene) -> SecondHop {
+    let hop = SecondHop::new(scene);
+    lay_a_cable();
     let route = SECOND_ROUTE.replace("127.0.0.1", "10.9.0.2");
     let settings = SETTINGS.replace("edge.routes = [", &format!("edge.routes = [{route}, "));
     scene.shell.write("ferry.toml", &format!("mtu = 1500\n{settings}"));
@@ -176,4 +183,63 @@ fn none_is_lost_when_the_kernel_gives_up_on_the_link_address() {
     thread::sleep(Duration::from_millis(1500));
     sh("ip link set router arp on");
     (1..=50).for_each(|number| assert_eq!(next(), number));
+}
+
+/// Other routes have taken every descriptor that paths may have.
+#[test]
+fn nor_on_a_path_that_has_no_socket_of_its_own() {
+    let Some(scene) = Scene::new(1500) else { return };
+    scene.shell.ok("scale 1");
+    let hop = SecondHop::new(&scene);
+    sh(&format!("prlimit --pid {} --nofile=256:256", first_instance(&scene)));
+    let route =
+        |host: u8, via: &str| SECOND_ROUTE.replace(".0/24", &format!(".{host}/32")).replace("127.0.0.1", via);
+    let mut routes = Vec::from_iter((2..=101).map(|host| route(host, &format!("127.0.1.{host}"))));
+    let configure = |routes: &[String], shown: &str| {
+        let settings =
+            SETTINGS.replace("edge.routes = [", &format!("edge.routes = [{}, ", routes.join(", ")));
+        scene.shell.write("ferry.toml", &format!("mtu = 1500\n{settings}"));
+        scene.shell.ok("config --set ferry.toml --force");
+        eventually("the worker has the routes", || scene.shell.ok("status --json").contains(shown));
+    };
+    configure(&routes, "127.0.1.");
+    let next = || hop.arrivals.recv_timeout(Duration::from_secs(10)).expect("a packet was lost").2;
+    for flow in 1..1000 {
+        hop.send_to(2 + (flow % 100) as u8, flow, 0, 100);
+        next();
+    }
+    lay_a_cable();
+    routes.push(route(1, "10.9.0.2"));
+    configure(&routes, "10.9.0.2:4790");
+    hop.send(0, 0, 100);
+    assert_eq!(next(), 0);
+
+    sh("cd /proc/sys/net/ipv4/neigh/card && echo 8192 > unres_qlen_bytes && echo 100 > retrans_time_ms &&
+        ip link set router arp off && ip neighbour flush dev card");
+    (1..=50).for_each(|number| hop.send(0, number, 100));
+    thread::sleep(Duration::from_millis(1500));
+    sh("ip link set router arp on");
+    (1..=50).for_each(|number| assert_eq!(next(), number));
+}
+
+#[test]
+fn an_instance_that_is_told_to_exit_first_sends_what_waits_for_arp() {
+    let Some(scene) = Scene::new(1500) else { return };
+    scene.shell.ok("scale 1");
+    let hop = hop_behind_a_cable(&scene);
+    let next = || hop.arrivals.recv_timeout(Duration::from_secs(10)).expect("it has exited with them").2;
+    hop.send(0, 0, 100);
+    assert_eq!(next(), 0);
+
+    sh("echo 100 > /proc/sys/net/ipv4/neigh/card/retrans_time_ms && ip link set router arp off &&
+        ip neighbour flush dev card");
+    (1..=50).for_each(|number| hop.send(0, number, 100));
+    scene.passes(1, 100);
+    sh(&format!("kill -TERM {}", first_instance(&scene)));
+    thread::sleep(Duration::from_secs(3));
+    sh("ip link set router arp on");
+    (1..=50).for_each(|number| assert_eq!(next(), number));
+    eventually("it has left", || {
+        scene.shell.json::<Status>("status").instances.iter().all(|it| it.id.0 != 0)
+    });
 }

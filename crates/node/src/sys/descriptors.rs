@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 
 /// The sockets of the paths to next hops, of all workers together.
 pub static PATHS: Share = Share::one_in(2);
+/// Those that other paths borrow, while they wait for a link address.
+pub static LENT: Share = Share::one_in(32);
 /// Callers that have yet to show a key, at all listeners together.
 pub static STRANGERS: Share = Share::one_in(8);
 

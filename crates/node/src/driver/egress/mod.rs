@@ -4,12 +4,14 @@
 //! socket has a small send buffer, and what that refuses waits here. So does all that a lapsed lease keeps from leaving.
 
 mod queue;
+mod sharing;
 mod socket;
 #[cfg(test)]
 mod tests;
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferry_protocol::{Counter, EgressPath, Machine, Outbox, SOURCE_PORTS};
@@ -17,8 +19,9 @@ use ferry_wire::{Time, edge};
 use foldhash::HashMap;
 
 use self::queue::{Datagram, Queue};
+use self::sharing::Sharing;
 use self::socket::{PathSocket, Socket};
-use crate::sys::{NeighbourWatch, Outgoing, UdpCounts};
+use crate::sys::{LinkAddresses, NeighbourWatch, Outgoing, UdpCounts};
 
 /// How often the queues are [judged](Queue::judge).
 const JUDGE_EVERY: Duration = Duration::from_millis(250);
@@ -52,8 +55,9 @@ pub struct Egress<S = PathSocket> {
 }
 
 struct Path<S> {
-    /// It keeps to this, or to its port's, until it is closed: the kernel may not keep two sockets' datagrams in order.
+    /// It keeps to this, or to its port's, while it has datagrams on their way: the kernel may not keep two sockets' datagrams in order.
     socket: Option<S>,
+    sharing: Sharing,
     /// The positions of its datagrams in this turn's output.
     fresh: Vec<usize>,
     /// How many of those are barrier pings.
@@ -66,7 +70,10 @@ struct Path<S> {
 
 impl Egress {
     pub fn bind(host: IpAddr) -> io::Result<Self> {
-        let ports = (0..SOURCE_PORTS).map(|_| PathSocket::reserve(host)).collect::<Result<_, _>>()?;
+        let link_addresses = Arc::new(LinkAddresses::open()?);
+        let ports = (0..SOURCE_PORTS)
+            .map(|_| PathSocket::reserve(host, link_addresses.clone()))
+            .collect::<Result<_, _>>()?;
         let mut neighbours = NeighbourWatch::open().map_err(|error| {
             io::Error::new(error.kind(), format!("cannot watch the neighbour table by netlink: {error}"))
         })?;
@@ -115,7 +122,7 @@ impl<S: Socket> Egress<S> {
         self.advance_link_time(clock(), is_leased());
         // A next hop may be behind a gateway, so any entry may be the one that a path needs.
         if !self.busy.is_empty() && (self.has_lost_a_neighbour)() {
-            self.paths.values_mut().filter_map(|path| path.socket.as_mut()).for_each(S::doubt_neighbour);
+            self.paths.values_mut().for_each(Path::doubt_neighbour);
         }
         self.judge();
         self.on_barrier_pings = Duration::ZERO;
@@ -127,20 +134,34 @@ impl<S: Socket> Egress<S> {
             if dropped > 0 {
                 self.dropped += dropped as u64;
                 path.socket.iter_mut().for_each(S::forget_first);
-                if !path.socket.as_ref().is_some_and(S::awaits_neighbour) {
+                if !path.awaits_neighbour() {
                     machine.handle_full_link(now, id.via);
                 }
             }
             let errors = self.counts.send_errors;
+            let allowed = path.follow_neighbour(now, &self.ports[id.source_port()], id.via);
+            let mut left = allowed;
             let socket = path.socket.as_mut().unwrap_or(&mut self.ports[id.source_port()]);
             let fresh = path.fresh.iter().map(|&at| out.egress.get(at));
             path.queue.send(now, self.link_time, fresh, |datagrams: &mut dyn Iterator<Item = Datagram>| {
-                let outgoing = datagrams.map(|(flow, bytes)| Outgoing {
+                let mut outgoing = datagrams.map(|(flow, bytes)| Outgoing {
                     is_ecn_capable: edge::is_ecn_capable(bytes),
                     ..Outgoing::of_flow(id.via, flow, bytes)
                 });
-                socket.offer(outgoing, &is_leased, &mut self.counts)
+                if allowed == usize::MAX {
+                    return socket.offer(outgoing, &is_leased, &mut self.counts);
+                }
+                let first = Vec::from_iter(outgoing.by_ref().take(left));
+                let sent =
+                    first.len() - socket.offer(first.iter().copied(), &is_leased, &mut self.counts).len();
+                left -= sent;
+                (sent..first.len() + outgoing.count()).collect()
             });
+            if left < allowed {
+                path.note_first_sent(&self.ports[id.source_port()], id.via);
+            }
+            path.give_back();
+            let socket = path.socket.as_ref().unwrap_or(&self.ports[id.source_port()]);
             // Each probe of a next hop is an occasion to ask. If a router has refused one, its retransmission is the next.
             let is_probed = id.port == 0 && path.barrier_pings > 0 && !out.marks_for_move;
             let has_failed = self.counts.send_errors > errors;
@@ -149,7 +170,7 @@ impl<S: Socket> Egress<S> {
                 socket.path_mtu(id.via).into_iter().for_each(|mtu| machine.handle_next_hop_mtu(id.via, mtu));
             }
             // The wait for a link address counts against the next hop.
-            let awaits_neighbour = socket.awaits_neighbour();
+            let awaits_neighbour = path.awaits_neighbour();
             let (datagrams, barrier_pings) =
                 (path.fresh.len() as u32, std::mem::take(&mut path.barrier_pings));
             path.fresh.clear();
@@ -194,14 +215,18 @@ impl<S: Socket> Egress<S> {
 
     /// A path that is about to be used.
     fn path(&mut self, id: EgressPath) -> &mut Path<S> {
-        let path = self.paths.entry(id).or_insert_with(|| Path {
-            socket: self.ports[id.source_port()].open_another(),
-            fresh: Vec::new(),
-            barrier_pings: 0,
-            queue: Queue::default(),
-            asked_mtu_at: None,
-            is_used: false,
-            is_busy: false,
+        let path = self.paths.entry(id).or_insert_with(|| {
+            let socket = self.ports[id.source_port()].open_another();
+            Path {
+                sharing: if socket.is_some() { Sharing::No } else { Sharing::AskAt(Time::ZERO) },
+                socket,
+                fresh: Vec::new(),
+                barrier_pings: 0,
+                queue: Queue::default(),
+                asked_mtu_at: None,
+                is_used: false,
+                is_busy: false,
+            }
         });
         path.is_used = true;
         if !std::mem::replace(&mut path.is_busy, true) {
@@ -228,7 +253,7 @@ impl<S: Socket> Egress<S> {
             let growth: isize = self.paths.values().map(|path| path.queue.growth(self.link_time)).sum();
             for path in self.paths.values_mut() {
                 // What waits for a link address says nothing of the link's rate.
-                if path.socket.as_ref().is_some_and(S::awaits_neighbour) {
+                if path.awaits_neighbour() {
                     path.queue.acquit();
                 }
                 path.queue.judge(self.link_time, growth < 0);

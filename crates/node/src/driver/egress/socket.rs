@@ -2,9 +2,10 @@
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
-use crate::sys::descriptors::{self, Ticket};
-use crate::sys::{self, Outgoing, Stay, Udp, UdpCounts};
+use crate::sys::descriptors::{self, Share, Ticket};
+use crate::sys::{self, LinkAddress, LinkAddresses, Outgoing, Stay, Udp, UdpCounts};
 
 /// What a path may have in its device's queue, the kernel's overhead included. That keeps 2.5 Gbit/s going from one
 /// try to the next, and a dozen full paths fit the usual queue of 1,000 packets.
@@ -13,6 +14,12 @@ const SEND_BUFFER_BYTES: u16 = u16::MAX;
 pub trait Socket: Sized {
     /// One from the same port, for a single path. None if there is no descriptor to spare.
     fn open_another(&self) -> Option<Self>;
+
+    /// The same, from a small reserve, for as long as a path waits for a link address.
+    fn lend_another(&self) -> Option<Self>;
+
+    /// See [`LinkAddresses::of`].
+    fn link_address(&self, to: SocketAddr) -> LinkAddress;
 
     /// Keeps the thread on one core for a turn's offers, if those need that. These are the sockets that paths share.
     fn stay(_shared: &[Self]) -> Option<Stay> {
@@ -41,6 +48,9 @@ pub trait Socket: Sized {
     /// See [`Udp::forget_first`].
     fn forget_first(&mut self);
 
+    /// See [`Udp::knows_neighbour`].
+    fn knows_neighbour(&self) -> bool;
+
     /// See [`Udp::awaits_neighbour`].
     fn awaits_neighbour(&self) -> bool {
         false
@@ -50,23 +60,42 @@ pub trait Socket: Sized {
 pub struct PathSocket {
     udp: Udp,
     pub from: SocketAddr,
+    link_addresses: Arc<LinkAddresses>,
     _ticket: Option<Ticket>,
     /// Holds the port. It is not connected, so it takes the ICMP errors that tell of a path's MTU.
     _reserved: Option<Udp>,
 }
 
 impl PathSocket {
-    pub fn reserve(host: IpAddr) -> io::Result<Self> {
+    pub fn reserve(host: IpAddr, link_addresses: Arc<LinkAddresses>) -> io::Result<Self> {
         let (reserved, from) = sys::reserve_port(host)?;
-        Ok(Self { udp: Udp::for_sharing(from)?, from, _ticket: None, _reserved: Some(reserved) })
+        Ok(Self {
+            udp: Udp::for_sharing(from)?,
+            from,
+            link_addresses,
+            _ticket: None,
+            _reserved: Some(reserved),
+        })
+    }
+
+    fn open_from(&self, share: &'static Share) -> Option<Self> {
+        let (ticket, link_addresses) = (share.take()?, self.link_addresses.clone());
+        let udp = Udp::for_sending(self.from, SEND_BUFFER_BYTES).ok()?;
+        Some(Self { udp, from: self.from, link_addresses, _ticket: Some(ticket), _reserved: None })
     }
 }
 
 impl Socket for PathSocket {
     fn open_another(&self) -> Option<Self> {
-        let ticket = descriptors::PATHS.take()?;
-        let udp = Udp::for_sending(self.from, SEND_BUFFER_BYTES).ok()?;
-        Some(Self { udp, from: self.from, _ticket: Some(ticket), _reserved: None })
+        self.open_from(&descriptors::PATHS)
+    }
+
+    fn lend_another(&self) -> Option<Self> {
+        self.open_from(&descriptors::LENT)
+    }
+
+    fn link_address(&self, to: SocketAddr) -> LinkAddress {
+        self.link_addresses.of(self.from, to)
     }
 
     /// One dead next hop would keep a shared socket from emptying, so the thread goes back to where that last sent from.
@@ -100,6 +129,10 @@ impl Socket for PathSocket {
         self.udp.forget_first();
     }
 
+    fn knows_neighbour(&self) -> bool {
+        self.udp.knows_neighbour()
+    }
+
     fn awaits_neighbour(&self) -> bool {
         self.udp.awaits_neighbour()
     }
@@ -112,9 +145,13 @@ mod tests {
     use super::*;
     use crate::cores::{Cores, THIS_THREAD};
 
+    fn reserve(host: IpAddr) -> io::Result<PathSocket> {
+        PathSocket::reserve(host, LinkAddresses::open()?.into())
+    }
+
     #[test]
     fn the_socket_that_paths_share_is_connected_and_so_keeps_to_one_transmit_queue() {
-        let shared = PathSocket::reserve([127, 0, 0, 1].into()).unwrap();
+        let shared = reserve([127, 0, 0, 1].into()).unwrap();
         assert!(socket2::SockRef::from(&shared.udp.as_fd()).peer_addr().is_ok());
     }
 
@@ -122,7 +159,7 @@ mod tests {
     #[test]
     fn a_thread_goes_back_to_the_core_whose_packets_the_shared_socket_still_has() {
         let (all, to) = (Cores::allowed().unwrap(), "[::1]:9".parse::<SocketAddr>().unwrap());
-        let Ok(mut shared) = PathSocket::reserve(to.ip()).map(|it| [it]) else { return };
+        let Ok(mut shared) = reserve(to.ip()).map(|it| [it]) else { return };
         all.deal(0).confine(THIS_THREAD).unwrap();
         let datagram = [Outgoing::of_flow(to, None, b"a")].into_iter();
         assert!(shared[0].offer(datagram, &|| true, &mut UdpCounts::default()).is_empty());

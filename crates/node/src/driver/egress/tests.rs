@@ -10,7 +10,7 @@ use ferry_wire::NodeId;
 use ferry_wire::message::Message;
 
 use super::*;
-use crate::sys::{Neighbour, Progress, Sent};
+use crate::sys::{LinkAddress, Neighbour, Progress, Sent};
 
 const TURN: Duration = Duration::from_millis(1);
 const PACKET_BYTES: usize = 1000;
@@ -28,6 +28,7 @@ struct Host {
     /// How long the thread stops after its next call.
     freeze: Cell<Duration>,
     descriptors: Cell<usize>,
+    lends: Cell<bool>,
     /// The device's queue: each packet's socket and number.
     device: RefCell<VecDeque<(usize, u32)>>,
     /// How many of those each socket has.
@@ -61,6 +62,23 @@ impl Socket for Fake {
     fn open_another(&self) -> Option<Self> {
         self.0.descriptors.set(self.0.descriptors.get().checked_sub(1)?);
         Some(Self::new(&self.0))
+    }
+
+    fn lend_another(&self) -> Option<Self> {
+        let Self(host, number, _) = self.0.lends.get().then(|| Self::new(&self.0))?;
+        Some(Self(host, number, Neighbour::Unknown))
+    }
+
+    fn link_address(&self, _: SocketAddr) -> LinkAddress {
+        match self.0.lacks_address.get() {
+            false => LinkAddress::Known,
+            true if self.0.device.borrow().is_empty() => LinkAddress::Missing,
+            true => LinkAddress::Sought,
+        }
+    }
+
+    fn knows_neighbour(&self) -> bool {
+        self.2 == Neighbour::Known
     }
 
     fn offer<'a>(
@@ -418,9 +436,7 @@ fn only_one_packet_waits_in_the_kernel_for_arp() {
     assert_eq!(given_during_arp(1), 1);
 }
 
-// Known issue: journal/bugs/shared-socket-arp.md
 #[test]
-#[should_panic(expected = "the kernel may drop them")]
 fn so_it_is_for_a_path_with_no_socket_of_its_own() {
     assert_eq!(given_during_arp(0), 1, "the kernel may drop them");
 }
@@ -473,6 +489,18 @@ fn a_packet_that_the_kernel_discards_for_want_of_an_address_is_sent_again_and_le
         bench.run(ms(10), 1);
     }
     answer_arp(&mut bench).loses_nothing();
+}
+
+#[test]
+fn so_it_is_on_a_borrowed_socket_which_is_then_given_back() {
+    let mut bench = Bench::new(&[0]);
+    bench.host.descriptors.set(0);
+    [&bench.host.lends, &bench.host.lacks_address].into_iter().for_each(|it| it.set(true));
+    bench.link_packets = 0;
+    assert!(matches!(bench.run(ms(2000), 1).host.device.take().make_contiguous(), [(_, 0)]));
+    bench.host.queued.borrow_mut().fill(0);
+    answer_arp(bench.run(ms(10), 1)).run(ms(100), 1).loses_nothing();
+    assert!(bench.egress.paths[&path(0)].socket.is_none());
 }
 
 #[test]
