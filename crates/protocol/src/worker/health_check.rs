@@ -65,7 +65,11 @@ impl Connection {
         self.expected = Some(sequence.wrapping_add(data.len() as u32));
         self.response.extend(data.iter().take(usize::from(WINDOW) - self.response.len()));
         let has_ended = flags.any(Flags::FIN) || self.response.len() == usize::from(WINDOW);
-        self.end(judge(&self.response).or(has_ended.then_some(CheckResult::NotHttp))?)
+        match judge(&self.response).or(has_ended.then_some(CheckResult::NotHttp)) {
+            Some(result) => self.end(result),
+            // By Nagle's algorithm, the backend sends no second small segment until the first is acknowledged.
+            None => (!data.is_empty()).then(|| self.segment(Flags::ACK, &[])),
+        }
     }
 
     /// Settles the result, and gives the reset that the backend needs if it has accepted.
@@ -128,6 +132,15 @@ mod tests {
             let reset = connection.handle(&header(flags | Flags::ACK, 7, 0), &[]);
             assert_eq!((connection.result, reset.is_some()), (Some(result), result == CheckResult::Passed));
         }
+    }
+
+    #[test]
+    fn an_http_check_acknowledges_a_response_that_is_not_whole_yet() {
+        let (mut connection, hints) = (dial(Some("/")), b"HTTP/1.1 103 Early Hints\r\n\r\n");
+        connection.handle(&header(Flags::SYN | Flags::ACK, 7, 0), &[]);
+        assert_eq!(connection.handle(&header(Flags::ACK, 8, 0), &[]), None);
+        let answer = connection.handle(&header(Flags::ACK, 8, 0), hints).expect("it is not acknowledged");
+        assert_eq!((&answer[28..32], connection.result), (&(8 + hints.len() as u32).to_be_bytes()[..], None));
     }
 
     #[test]
