@@ -11,7 +11,7 @@ An independent test sent `PUT /v1/config` with the duration `"184467440737095516
 `humantime` 2.4.0 panics when the terms add up to the largest number of seconds and exactly one second more.
 
 ## Fix
-`ferry_wire::duration` gives the library one term at a time, adds them without overflow, and refuses a sum of over 200 years. The configuration and every command's options use that. A limit of twelve digits was considered, but 584542046090 years and some seconds reach the same sum.
+`ferry_wire::duration` gives the library one term at a time, refuses a sum that overflows, and cuts any other to 200 years at most. The configuration and every command's options use that. A limit of twelve digits was considered, but 584542046090 years and some seconds reach the same sum.
 
 ## Cost
 None.

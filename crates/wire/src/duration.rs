@@ -7,7 +7,7 @@ pub use humantime_serde::serialize;
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
-/// A few of these can be added to any clock's reading.
+/// A few of these can be added to any clock's reading. A longer duration means "for ever", and is cut to this.
 const LONGEST: Duration = Duration::from_hours(200 * 365 * 24);
 
 /// `humantime` can panic while it adds up the terms, so it is given one at a time.
@@ -15,8 +15,8 @@ pub fn parse(text: &str) -> Result<Duration, DurationError> {
     let characters: Vec<_> = text.trim().chars().collect();
     let terms = characters.chunk_by(|this, next| !this.is_alphabetic() || next.is_alphabetic());
     let terms = terms.map(|term| humantime::parse_duration(&String::from_iter(term)));
-    let sum = terms.reduce(|sum, term| Ok(sum?.saturating_add(term?))).ok_or(DurationError::Empty)??;
-    if sum <= LONGEST { Ok(sum) } else { Err(DurationError::NumberOverflow) }
+    let sum = terms.reduce(|sum, term| sum?.checked_add(term?).ok_or(DurationError::NumberOverflow));
+    Ok(sum.ok_or(DurationError::Empty)??.min(LONGEST))
 }
 
 pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Duration, D::Error> {
@@ -34,5 +34,13 @@ pub mod optional {
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Duration>, D::Error> {
         Option::<String>::deserialize(deserializer)?.as_deref().map(read).transpose()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_duration_of_many_centuries_is_taken_for_the_longest() {
+        assert_eq!(super::parse("999y"), Ok(super::LONGEST));
     }
 }
