@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["D75"]
 harm = "lost data"
 summary = "On an operator's own etcd, a member on an old disk can lose confirmed changes that no running coordinator puts back."
-when = "A member of an operator's own etcd starts on an old copy of its disk, and makes a quorum with one that lags. Every coordinator that has read the lost changes has restarted too, or is cut off from etcd until another has logged something. Or the tier still has format 7."
+when = "A member of an operator's own etcd starts on an old copy of its disk, and makes a quorum with one that lags. Every coordinator that has read the lost changes has restarted too, or is cut off from etcd until another has logged something. Or that disk is from before format 8 was finalized, or older than the snapshot that each coordinator started from."
 effect = "Confirmed changes are gone from the log. Traffic goes on. If a node had acted on them, nothing moves or fails over until a restore, which ends every connection. If not, as with the drain of a spare, no problem is shown."
 remedy = "Use `ferry log-member`. With your own etcd, never put back a disk: remove the member and add it again. After the restore, `ferry history` lists the lost changes of configuration."
 +++
@@ -30,6 +30,12 @@ It is mended for as long as a coordinator that has read the lost writes is runni
 
 Otherwise [the witnesses](../../docs/design/witnesses.md) keep the log from acting, so no slot gets two owners. The restore that follows
 [compares the log's configuration with the nodes'](../decisions/restore-comparison.md), and lists each lost change.
+
+## What could still be mended
+
+An independent test found two cases in which a running coordinator has the lost writes and puts nothing back, because it cannot show that the log is an earlier state of its own.
+A disk from before format 8 was finalized has no digest. And a coordinator knows no digest from before the last snapshot that it has read.
+It would take comparing the old log's batches, and keeping their hashes in the snapshot. Neither was tried, and the argument below does not cover them.
 
 ## Why no client of etcd could do better
 
