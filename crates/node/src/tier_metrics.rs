@@ -103,8 +103,8 @@ fn write_tenant(tenant: &TenantStatus, sheet: &mut Sheet) {
 
 /// A tenant with addresses of its own can use no others, so its slots are full when those are.
 fn fullest_own_addresses(tenants: &[TenantStatus]) -> f64 {
-    let share =
-        |it: &TenantStatus| it.ports_used as f64 / (it.public.len() as f64 * f64::from(PORTS_PER_ADDRESS));
+    let usable = |it: &TenantStatus| it.public.len().saturating_sub(it.retired_addresses).max(1);
+    let share = |it: &TenantStatus| it.ports_used as f64 / (usable(it) as f64 * f64::from(PORTS_PER_ADDRESS));
     tenants.iter().filter(|it| !it.public.is_empty()).map(share).fold(0.0, f64::max).min(1.0)
 }
 
@@ -121,5 +121,32 @@ mod tests {
             fullest_own_addresses(&[serde_json::from_value(status).unwrap()])
         };
         assert_eq!([tenant(&[]), tenant(&["203.0.113.9"])], [0.0, 1.0]);
+    }
+
+    fn with_one_address_of_two_retired(ports_used: u64) -> f64 {
+        let status = serde_json::json!({
+            "name": "acme", "vni": 9, "routes": 1, "public": ["203.0.113.8", "203.0.113.9"], "retired_addresses": 1,
+            "ports_used": ports_used, "refused": 0
+        });
+        fullest_own_addresses(&[serde_json::from_value(status).unwrap()])
+    }
+
+    #[test]
+    fn a_retired_address_gives_it_no_room() {
+        assert_eq!([with_one_address_of_two_retired(PORTS_PER_ADDRESS.into())], [1.0]);
+    }
+
+    // Known issue: journal/bugs/fullest-own-address.md
+    /// The flows fall on 2,048 slots at random, until one slot is full.
+    #[test]
+    #[should_panic(expected = "a slot is full at a ratio of")]
+    fn its_fullest_slot_counts_and_not_the_mean() {
+        use rand::prelude::*;
+        let (mut slots, mut random) = ([0; 2048], SmallRng::seed_from_u64(1));
+        while !slots.contains(&(u64::from(PORTS_PER_ADDRESS) / 2048)) {
+            *slots.choose_mut(&mut random).unwrap() += 1;
+        }
+        let ratio = with_one_address_of_two_retired(slots.iter().sum());
+        assert!(ratio > 0.9, "a slot is full at a ratio of {ratio}");
     }
 }

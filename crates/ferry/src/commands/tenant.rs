@@ -158,7 +158,7 @@ impl Settings {
 
 pub fn print_tenants(out: &mut dyn Write, tenants: &[TenantStatus]) -> io::Result<()> {
     writeln!(out, "TENANT\tVNI\tROUTES\tPORTS\tQUOTA\tREFUSED\tPUBLIC")?;
-    for TenantStatus { name, vni, routes, public, ports_used, max_ports, refused } in tenants {
+    for TenantStatus { name, vni, routes, public, ports_used, max_ports, refused, .. } in tenants {
         let quota = max_ports.map_or("none".into(), |it| HumanCount(it.into()).to_string());
         let public = match &public[..] {
             [] => "shared".into(),

@@ -26,6 +26,9 @@ pub struct TenantStatus {
     /// Its own addresses. With none, it uses the shared ones.
     #[schema(value_type = Vec<String>)]
     pub public: Vec<Ipv4Addr>,
+    /// How many of those are retired, and take no new flows.
+    #[serde(default)]
+    pub retired_addresses: usize,
     pub ports_used: u64,
     pub max_ports: Option<u32>,
     /// The new flows that its quotas have refused since this coordinator last began to hear the workers' reports.

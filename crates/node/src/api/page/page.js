@@ -93,7 +93,7 @@ function showPause({ moves }) {
 function showPool({ status: { ports, ports_used, slots, tenants }, most_ports_in_a_slot }) {
   const [used, ofPool] = [ports_used, most_ports_in_a_slot * slots].map((taken) => taken / Math.max(ports, 1));
   // A tenant with addresses of its own can use no others.
-  const own = tenants.filter((it) => it.public?.length).map((it) => it.ports_used / (it.public.length * PORTS_PER_ADDRESS));
+  const own = tenants.filter((it) => it.public?.length).map((it) => it.ports_used / (Math.max(1, it.public.length - (it.retired_addresses ?? 0)) * PORTS_PER_ADDRESS));
   const fullest = Math.max(ofPool, Math.min(Math.max(0, ...own), 1));
   const tone = fullest >= 0.99 ? "bad" : fullest > 0.85 ? "busy" : "";
   say("#pool", percent(used), tone);

@@ -1,7 +1,8 @@
 //! What the workers say that each named tenant uses. It is only shown: nothing is decided by it.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 
 use ferry_wire::table::RoutingTable;
 use ferry_wire::tenant::{Named, TenantStatus, Usage};
@@ -23,6 +24,10 @@ struct Sum {
     /// In the last reports, and in all.
     refused_lately: u64,
     refused: u64,
+}
+
+fn retired(table: &RoutingTable) -> BTreeSet<Ipv4Addr> {
+    table.config.public.iter().filter(|it| it.retired).map(|it| it.address).collect()
 }
 
 impl TenantUsage {
@@ -51,7 +56,8 @@ impl TenantUsage {
 
     /// In the order of their names.
     pub fn all(&self, table: &RoutingTable) -> Vec<TenantStatus> {
-        table.config.tenants.iter().map(|named| self.status(named)).collect()
+        let retired = retired(table);
+        table.config.tenants.iter().map(|named| self.status(named, &retired)).collect()
     }
 
     /// Those that their quotas are refusing most, and then those with the most ports.
@@ -60,16 +66,18 @@ impl TenantUsage {
         tenants.sort_by_cached_key(|named| {
             Reverse(self.sums.get(&named.id).map_or((0, 0), |it| (it.refused_lately, it.ports)))
         });
-        tenants.into_iter().take(SHOWN).map(|named| self.status(named)).collect()
+        let retired = retired(table);
+        tenants.into_iter().take(SHOWN).map(|named| self.status(named, &retired)).collect()
     }
 
-    fn status(&self, Named { name, id, tenant }: &Named) -> TenantStatus {
+    fn status(&self, Named { name, id, tenant }: &Named, retired: &BTreeSet<Ipv4Addr>) -> TenantStatus {
         let Sum { ports, refused, .. } = self.sums.get(id).copied().unwrap_or_default();
         TenantStatus {
             name: name.clone(),
             vni: tenant.vni,
             routes: tenant.routes.len(),
             public: tenant.public.clone(),
+            retired_addresses: tenant.public.iter().filter(|it| retired.contains(it)).count(),
             ports_used: ports,
             max_ports: tenant.max_ports,
             refused,
