@@ -19,11 +19,11 @@ A flow carries traffic before its line is on a disk, and memory is finite and do
 
 A spool that a restart left behind was a part of this, and is [mended](stranded-spool.md).
 
-## Why no system could do better
+## What is a limit, and what is a choice
 The claim is that no system both logs every flow that it carries and never makes a new flow wait for the log. The manual promises the second: no packet waits for the disk.
 
 - **A stall.** Let every disk that the instance can reach take nothing, while new flows go on opening and closing. Each has addresses and times that its client chose, so their lines cannot be stored in less than some bits each.
-  Memory is finite. So in time the instance must forget a line or refuse a flow. Only the bound is a choice.
+  Memory is finite. So in time the instance must forget a line or refuse a flow. To refuse would keep all of D87, so to lose lines here is a choice, and not a limit.
 - **A power cut.** Take the moment at which a flow's first packet leaves. If its line must be on a disk or on another host by then, the packet has waited for the log. If not, cut the power at that moment.
   All that survives is then the same as in a run without that flow.
 - **A container that is killed with its `/dev/shm`** is the same case. The only memory that outlasts it is the page cache of the log's files, and a write to that can wait for the disk. On a sound disk it loses 10 ms of lines, and not a second.

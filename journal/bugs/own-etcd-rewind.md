@@ -1,6 +1,6 @@
 +++
 status = "open"
-severity = "low"
+severity = "medium"
 breaks = ["D75"]
 harm = "lost data"
 summary = "On an operator's own etcd, a member on an old disk can lose confirmed changes that no running coordinator puts back."
@@ -37,13 +37,13 @@ An independent test found two cases in which a running coordinator has the lost 
 A disk from before format 8 was finalized has no digest. And a coordinator knows no digest from before the last snapshot that it has read.
 It would take comparing the old log's batches, and keeping their hashes in the snapshot. Neither was tried, and the argument below does not cover them.
 
-## Why no client of etcd could do better
+## What nothing in etcd can show
 
 Let every coordinator that read the write be restarted, or out of reach. Take a second run, in which the write was never made. A and B hold the same bytes in both runs, and so does every coordinator that can reach them.
 A client has no say in etcd's election. So nothing that is stored in etcd tells the runs apart, or says what the write was. To confirm a write only once all three members have it would prevent the loss,
 but then nothing could fail over while one member is down.
 
-The write would have to be on a majority of some other disks as well. That is a second replicated log, and `ferry log-member` is the way to have one that checks its disks.
+So it is a limit only if every holder of the write is lost or out of reach. A coordinator that kept its last state on a disk of its own could put it back after a restart too. That was not tried.
 
 The witnesses could be made to notice the loss of a command that changed no table, too. That was rejected: they store only a hash, so it would bring nothing back, and the lost drain of a spare would then cost a restore and every connection.
 

@@ -11,7 +11,7 @@ By a reading of [SECURITY.md](../../SECURITY.md), and then in the test below. No
 Every key for datagrams is derived from one secret, which every switch and instance holds, and from names that are public (`crates/node/src/seal`). Certificates tell nodes apart only on connections.
 
 ## Fix
-Each pair of nodes has a key of its own, which `ferry keys` derives from a master key. A node's `fabric.secret` has only the keys of the pairs that it is in, and those cover nodes that are issued later too (`crates/node/src/keys/pairwise.rs`).
+It is mended only for nodes that have files of their own, from `ferry keys issue`. Each pair of nodes has a key of its own, which `ferry keys` derives from a master key. A node's `fabric.secret` has only the keys of the pairs that it is in, and those cover nodes that are issued later too (`crates/node/src/keys/pairwise.rs`).
 
 Keys that were made before stay as they are, so an upgrade changes nothing. The first rotation after the tier has been finalized makes pairwise ones. A build of format 7 refuses such files at its start.
 
