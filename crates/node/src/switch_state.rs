@@ -221,7 +221,11 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let dir = StateDir::open(folder.path()).unwrap();
         let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
-        let save = Save::Table(Some(Box::new(TableFile { table, incarnation: Default::default() })));
+        let save = Save::Table(Some(Box::new(TableFile {
+            table,
+            incarnation: Default::default(),
+            was_leaving: false,
+        })));
         dir.write(&save).unwrap();
         assert!(dir.read::<TableFile>(TABLE).is_some());
         fs::create_dir(folder.path().join(TABLE).with_extension("new")).unwrap();
@@ -234,8 +238,12 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let dir = StateDir::open(folder.path()).unwrap();
         let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
-        dir.write(&Save::Table(Some(Box::new(TableFile { table, incarnation: Default::default() }))))
-            .unwrap();
+        dir.write(&Save::Table(Some(Box::new(TableFile {
+            table,
+            incarnation: Default::default(),
+            was_leaving: false,
+        }))))
+        .unwrap();
         for _ in 0..2 {
             dir.write(&Save::Table(None)).unwrap();
             assert_eq!([TABLE, FORMER_TABLE].map(|it| dir.read::<TableFile>(it).is_some()), [false, true]);

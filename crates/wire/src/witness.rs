@@ -62,4 +62,7 @@ pub struct TableFile {
     pub table: RoutingTable,
     /// The latest that the switch has had.
     pub incarnation: Incarnation,
+    /// This member has been asked to exit, so the log may have let it resign.
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub was_leaving: bool,
 }

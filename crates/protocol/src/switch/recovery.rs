@@ -70,7 +70,7 @@ impl Recovery {
         let incarnation =
             table.switch(id).filter(|_| table.configured == self.file.table.configured)?.incarnation;
         if incarnation != self.file.incarnation.as_listed() {
-            return Self::new(id, own, TableFile { table, incarnation });
+            return Self::new(id, own, TableFile { table, incarnation, ..self.file });
         }
         self.file.table = table;
         Some(self)
@@ -82,7 +82,7 @@ impl Recovery {
     }
 
     pub fn poll(&mut self, now: Time, own: &Applicant, store: &TableStore, out: &mut Outbox) -> Time {
-        let TableFile { ref table, incarnation } = self.file;
+        let TableFile { ref table, incarnation, .. } = self.file;
         let timing = Timing::new(table);
         match self.step {
             Step::Saving if store.has(incarnation) => {
@@ -239,13 +239,16 @@ impl Switch {
         });
         let has_given_up = self.lifeless_since.is_some_and(|since| now - since >= ERASE_WITHIN);
         self.membership.keeps_listed_member = !self.table_store.is_erased() && !has_given_up;
-        if let Some(Recovery { file: TableFile { table, incarnation }, .. }) = self.recovery.take_if(is_due) {
+        if let Some(Recovery { file: TableFile { table, incarnation, was_leaving }, .. }) =
+            self.recovery.take_if(is_due)
+        {
             self.membership.recover(now, table, incarnation);
             let lifeless_since = self.lifeless_since.take().unwrap_or(now);
             let is_current = self.catch_up.is_complete(now, self.membership.table());
             let life =
                 self.life.insert(Life::new(self.id, incarnation, lifeless_since, now, &self.membership));
             (life.is_current, life.may_renew) = (is_current, true);
+            life.renewals.may_have_resigned = was_leaving;
             // By then a worker that the file lacks has missed an answer of the last process, and has asked again.
             let all_heard_by = lifeless_since + life.timing.lease_round() * 2 + life.timing.report() / 2;
             life.renewals.revives_from = all_heard_by.max(self.catch_up.rivals_until);

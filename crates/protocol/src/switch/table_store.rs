@@ -29,6 +29,10 @@ pub struct TableStore {
     urgent: Version,
     /// and when a slot last moved.
     moved_at: Time,
+    /// What [`TableFile::was_leaving`] is to be,
+    pub was_leaving: bool,
+    /// and what it was in the last write.
+    wrote_leaving: bool,
 }
 
 fn contents(table: &RoutingTable, incarnation: Incarnation) -> Contents {
@@ -37,7 +41,13 @@ fn contents(table: &RoutingTable, incarnation: Incarnation) -> Contents {
 
 impl TableStore {
     pub fn new(on_disk: Option<&TableFile>) -> Self {
-        Self { synced: on_disk.and_then(|file| contents(&file.table, file.incarnation)), ..Self::default() }
+        let was_leaving = on_disk.is_some_and(|file| file.was_leaving);
+        Self {
+            was_leaving,
+            wrote_leaving: was_leaving,
+            synced: on_disk.and_then(|file| contents(&file.table, file.incarnation)),
+            ..Self::default()
+        }
     }
 
     pub fn note_change(&mut self, now: Time, version: Version, is_only_moves: bool) {
@@ -77,10 +87,12 @@ impl TableStore {
         out: &mut Outbox,
     ) -> Time {
         let next = wanted.and_then(|(table, incarnation)| contents(table, incarnation));
-        if next == self.synced || self.writing.is_some() {
+        let is_written = next == self.synced && (next.is_none() || self.wrote_leaving == self.was_leaving);
+        if is_written || self.writing.is_some() {
             return Time::NEVER;
         }
         let due = match (self.synced, next) {
+            _ if self.wrote_leaving != self.was_leaving => now,
             (Some(old), Some(new)) if (old.0, old.1) == (new.0, new.1) => match old.2 < self.urgent {
                 true => self.written_at.map_or(now, |at| at + GAP),
                 false => self.moved_at + MOVES_SETTLE,
@@ -91,8 +103,11 @@ impl TableStore {
             return due;
         }
         (self.writing, self.written_at) = (Some(next), Some(now));
-        let file =
-            wanted.map(|(table, incarnation)| Box::new(TableFile { table: table.clone(), incarnation }));
+        let was_leaving = self.was_leaving;
+        self.wrote_leaving = was_leaving;
+        let file = wanted.map(|(table, incarnation)| {
+            Box::new(TableFile { table: table.clone(), incarnation, was_leaving })
+        });
         out.saves.push(Save::Table(file));
         Time::NEVER
     }

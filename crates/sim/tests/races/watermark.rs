@@ -268,6 +268,27 @@ fn a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_d
     }
 }
 
+/// The only switch resigns, and is cut off with the workers before it learns that the log has let it. It stays for its
+/// vote, is killed, and recovers. Meanwhile switch 1 has joined, and had no voter to wait for.
+#[test]
+fn a_flow_is_kept_for_a_new_switch_though_the_last_voter_has_recovered_since_it_resigned() {
+    let mut setup = Setup { idle_switches: 1..2, ..Setup::plain(1) };
+    setup.config.switches = 1;
+    let mut script = Script::silent(setup, 0);
+    let stop = ferry_sim::Stop { routed_around_after: ms(1), restart_after: Some(ms(1)) };
+    script.wait(s(3)).world.terminate_switch(SwitchId(0), stop);
+    while script.wait(ms(1)).world.cluster().table.next_voters.is_none() {}
+    script.wait(ms(20)).now(&[switch(0), A], cut(&[&COORDINATORS[..], &[switch(1), B, C]].concat()), s(16));
+    script.wait(s(2)).world.add_switch(SwitchId(1));
+    script.wait(s(3)).now(&[switch(0)], Harm::Crash, ms(1)).wait(s(4));
+    script.world.traffic.switches = vec![SwitchId(0)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    assert!(script.wait(ms(1)).servers(0) == [A]);
+    script.wait(s(1)).world.traffic.talk_through(flow, SERVER, SwitchId(1));
+    assert_eq!(script.wait(s(10)).counter(switch(1), "packets_total"), 1);
+    assert_eq!(script.counter(A, "refused_total"), 0);
+}
+
 /// Switch 3 has asked to join, and stands still. Its request is logged only after the flow has timed out, and its first
 /// table is there when it wakes. No worker could have kept the flow for what was in its socket.
 #[test]
