@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use ferry_wire::Time;
 use ferry_wire::datagram::ENVELOPE_BYTES;
 use ferry_wire::table::RoutingTable;
 
@@ -122,4 +123,9 @@ pub fn broadcast_gap(table: &RoutingTable) -> Duration {
 /// How long to wait out a span that another node times. This clock may run a tenth faster than that one.
 pub fn with_drift(span: Duration) -> Duration {
     span.saturating_add(span / 10)
+}
+
+/// The time `late` before `now`, or the clock's start. What a switch reads that late may have reached its host then.
+pub fn before(now: Time, late: Duration) -> Time {
+    Time::ZERO + (now - Time::ZERO).saturating_sub(late)
 }

@@ -21,7 +21,7 @@ use ferry_wire::{Incarnation, Network, SwitchId, Time};
 
 use super::{Life, State};
 use crate::holders::{CHANGED_HANDS, Holders, Service, service_of};
-use crate::link::sender::before;
+use crate::timing::before;
 
 /// Beyond this many of a switch's former tables, the oldest two count as one.
 const MOST_FORMER_TABLES: usize = 64;

@@ -20,7 +20,7 @@ use crate::coordinator::plan::eligibility::Objection;
 use crate::coordinator::plan::fleet::{Fleet, Transfers};
 use crate::coordinator::plan::{MOVE_FLOWS, MOVE_SLOTS, MOVES_PER_WORKER};
 use crate::coordinator::state::{CANCELLED, ClusterState};
-use crate::link::sender::before;
+use crate::timing::before;
 
 /// The share of a worker that one move may take. A flip hands the destination that share of the source's queue at
 /// once, and until the switches have the flip they cannot shed for the destination.

@@ -6,9 +6,9 @@ use ferry_wire::Time;
 use ferry_wire::api::LinkFault;
 use ferry_wire::datagram::{Ack, Admit};
 
-use super::{Link, before};
+use super::Link;
 use crate::path_mtu::Fabric;
-use crate::timing::{STALL, Timing};
+use crate::timing::{STALL, Timing, before};
 
 impl Link {
     /// False if it tells nothing new.
