@@ -3,8 +3,8 @@ status = "open"
 severity = "low"
 breaks = ["B16"]
 harm = "refusal"
-summary = "A repeated SYN is reset if its backend has just been left out of the configuration, or found down."
-when = "A SYN to a VIP, or its answer, is lost, and its backend is left out of the configuration or fails its checks before the client repeats it."
+summary = "A repeated SYN is reset if its backend has just been drained, retired or found down."
+when = "A SYN to a VIP, or its answer, is lost, and its backend is drained, retired or fails its checks before the client repeats it."
 effect = "The client sees \"connection refused\", though the VIP has sound backends. The audit excuses that reset."
 remedy = "Connect again."
 +++
@@ -31,30 +31,26 @@ The SYN is refused with a reset, which keeps both. A new connection ranks below 
 The record is left as it is. To remove or close it would let the next copy of the SYN choose again whenever the reset is lost. A SYN with another
 sequence number is another connection, and replaces the record as before.
 
-A handshake that the backend has answered goes on. If a second answer comes from another sequence number once the backend is no longer listed, both ends are reset.
-
-A backend that is listed as draining, or with a weight of 0, still has its address. It gets two more copies of the SYN, and may answer from two numbers. It may also be dead, so the third copy is reset, which Linux sends after 3 to 7 s.
+A handshake that the backend has answered goes on. If a second answer comes from another sequence number while the backend is draining, both ends are reset.
 
 The checker's exception is gone. It now allows one refusal for each unanswered SYN whose backend was unlisted after the flow opened.
 
 ## Cost
 
-Those clients see "connection refused" after a second, where they were served after a second. An unlisted backend that uses SYN cookies can lose a handshake
+Those clients see "connection refused" after a second, where they were served after a second. A draining backend that uses SYN cookies can lose a handshake
 whose first answer was lost.
 
 ## Tests
 
 - `a_retransmitted_syn_reaches_neither_its_retired_backend_nor_another` in `crates/flows/tests/slot/ending.rs`
 - `another_service_at_a_retired_address_cannot_finish_a_handshake_that_the_backend_had_answered` in `crates/flows/tests/slot/ending.rs`
-- `a_handshake_that_began_before_its_backend_was_drained_goes_on` in `crates/flows/tests/slot/ending.rs`
-- Expected to fail: `a_handshake_that_began_before_its_backend_was_left_out_goes_on` in `crates/flows/tests/slot/ending.rs`
+- Expected to fail: `a_handshake_that_began_before_its_backend_was_drained_goes_on` in `crates/flows/tests/slot/ending.rs`
 
 ## Known issue
 
 A reading of the journal found that the fix refuses a connection while nothing is short. The audit [saw seven such resets](../runs/traces-of-fb25394a.md), and was taught to excuse them.
 
-That is mended for a backend that drains. For one that is unlisted or down, this is why no system could do better. The repeated SYN can go to three places, or be dropped:
+A draining backend is still listed and serves its flows, so it could be given the repeated SYN. The marked test asks for that. The first test above asks for the reset there too, so a fix must narrow it to unlisted backends.
+For a backend that is unlisted or down, no better answer than the reset is known.
 
-- Another backend. The first may have accepted the first copy, data and all, and only its answer was lost. The tier sees the same as if the SYN had been lost, and a live flow would change its backend.
-- The same address. If it is unlisted, another service may have it, and the tier sees the same until that has read the SYN. If it is down, it may be dead, and the client is then not served either.
-- Back to the client, as a reset. That is the only one which is never wrong.
+**Tried and undone:** a listed backend got two more copies of the SYN before the reset. A client of a retired backend that is dead then waited 3 to 7 s for its refusal, and `a_client_that_is_connecting_to_a_retired_backend_is_refused` failed.

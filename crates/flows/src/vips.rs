@@ -41,8 +41,6 @@ pub struct Service {
     pub candidates: Vec<Candidate>,
     /// Those that would, but for their health checks.
     down: Vec<SocketAddr>,
-    /// Those that are listed as draining, or with a weight of 0.
-    draining: Vec<SocketAddr>,
     pub affinity: Affinity,
     pub max_flows: Option<u64>,
 }
@@ -151,12 +149,6 @@ impl Vips {
         self.of(flow, aliases).is_some_and(|service| service.down.contains(&backend))
     }
 
-    /// Whether this flow's backend drains and is still listed, so that its address is no other service's.
-    pub fn is_listed_as_draining(&self, flow: &Flow, aliases: &Aliases) -> bool {
-        let backend = aliases.real(flow.mapping());
-        self.of(flow, aliases).is_some_and(|service| service.draining.contains(&backend))
-    }
-
     #[inline(always)]
     fn of(&self, flow: &Flow, aliases: &Aliases) -> Option<&Service> {
         self.get(aliases.real(flow.server()), flow.kind).filter(|service| service.network == flow.inside())
@@ -220,12 +212,6 @@ impl Service {
                 .map(|it| Candidate { address: it.address, name: hasher.end(name(it)), weight: it.weight })
                 .collect(),
             down: Vec::new(),
-            draining: vip
-                .backends
-                .iter()
-                .filter(|it| it.state != BackendState::Gone && !it.takes_new_connections())
-                .map(|it| it.address)
-                .collect(),
             affinity: vip.affinity,
             max_flows: vip.max_flows,
         }

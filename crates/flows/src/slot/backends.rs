@@ -183,8 +183,6 @@ impl Slot {
     ///
     /// A retransmitted SYN cannot go to another backend either: the first one may have accepted it, data and all. So it is
     /// reset. The record stays, so that every further copy is reset too, while the client's next connection replaces it.
-    ///
-    /// A backend that is listed as draining still has its address. It gets two more copies before it is taken for dead.
     pub(super) fn check_handshake(
         &mut self,
         place: Place,
@@ -194,20 +192,14 @@ impl Slot {
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let Record { flow, tcp, .. } = self.table.get(place);
-        let is_listed = || cx.policy.vips.is_listed_as_draining(flow, self.aliases());
         match way {
             Way::ToVip
                 if tcp.repeats_unanswered_syn(segment) && !cx.policy.would_choose(flow, self.aliases()) =>
             {
-                let goes_on = is_listed() && self.table.update(place, |it| it.tcp.take_retry());
-                goes_on.then_some(()).ok_or(Discard::BackendRetired)
+                Err(Discard::BackendRetired)
             }
             // The backend had answered, so the SYN was passed again. This answer is from somebody who never saw the first.
-            Way::FromBackend
-                if tcp.answers_again(segment)
-                    && cx.policy.is_draining(flow, self.aliases())
-                    && !is_listed() =>
-            {
+            Way::FromBackend if tcp.answers_again(segment) && cx.policy.is_draining(flow, self.aliases()) => {
                 self.end(place, Cause::Unanswered, now_ns, cx);
                 Err(Discard::BackendRetired)
             }

@@ -48,7 +48,7 @@ impl RoutingTable {
         }
     }
 
-    /// For the changes of format 7, which left no entries.
+    /// For changes that left no entries: those of format 7, or of a lost log.
     pub(crate) fn doubt_backends(&mut self) {
         let udp = self.config.vips.iter().filter(|vip| vip.protocol != VipProtocol::Tcp);
         if udp.count() + self.narrowed_vips.len() + self.retired_vips.len() > 1 {
