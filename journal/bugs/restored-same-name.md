@@ -11,7 +11,7 @@ In an independent test a tenant was removed after the backup, and another got it
 Two tenants of one name counted as the same if they shared either their number or a `mac`. The latter is meant for a tenant that was added again in another history, which numbers tenants differently.
 
 ## Fix
-If the survivor is of the backup's history, or lists the removal, only the number counts.
+If the survivor is of the backup's history or of a later one, or lists the removal, only the number counts.
 
 ## Cost
 If a newer backup is then restored, such a tenant gets back its routes, but its addresses and VIPs are withheld.

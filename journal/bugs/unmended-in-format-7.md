@@ -1,11 +1,11 @@
 +++
 status = "open"
-severity = "low"
+severity = "medium"
 breaks = ["D99", "D105", "N5"]
 harm = "wrong answer"
 summary = "During an upgrade to format 8, one customer's packets can still reach another, or pass for another's."
-when = "A node of the old build still runs, or a switch has its table from one, and a range or a VIP changes hands or hairpinned fragments are lost. Or format 7 is active, and a worker starts just after a VIP has changed hands, or a tier is restored."
-effect = "A range's last holder goes on opening flows, a removed VIP's waiting packets reach its successor, a datagram holds another tenant's bytes, or a restore brings back backends that were removed."
+when = "A node of the old build still runs, or a switch has its table from one, and a range or a VIP changes hands or hairpinned fragments are lost. Or format 7 is active, and a worker starts just after a VIP has changed hands, or a tier is restored, or an instance that has UDP flows dies."
+effect = "A range's last holder goes on opening flows, a removed VIP's waiting packets reach its successor, a datagram holds another tenant's bytes, a late DNS answer reaches another tenant, or a restore brings back backends that were removed."
 remedy = "Run `ferry upgrade finalize` once the new build has proved itself, and give no range or VIP to another customer before that."
 +++
 
@@ -19,7 +19,7 @@ These now hold on nodes of the new build, whichever format is active.
 
 | fix | how it works in format 7 |
 | --- | --- |
-| [wider-hop-keeps-old-holder](wider-hop-keeps-old-holder.md), [bundled-old-holder](bundled-old-holder.md) | Each node works out the removed routes from the changes that it applies. An old build skips that field. Finalization gives all nodes the leader's list, since coordinators must agree on it from then on. |
+| [wider-hop-keeps-old-holder](wider-hop-keeps-old-holder.md), [bundled-old-holder](bundled-old-holder.md) | Each node works out the removed routes from the changes that it applies, once every switch has the new build. An old build skips that field. Finalization gives all nodes the leader's list, since coordinators must agree on it from then on. |
 | [vip-same-network](vip-same-network.md) | A VIP counts as removed once all its backends have been made gone, and are no longer listed. |
 | [hairpin-fragments-mix](hairpin-fragments-mix.md) | A switch checks the identification as soon as every worker in its table speaks format 8. |
 
@@ -31,6 +31,7 @@ No new build can mend these, since the old program makes the decision or has dro
 
 These need something that format 7 does not record, and have not been tried:
 
+- After a failover, the fixes of [late-answer-same-id](late-answer-same-id.md), [dns-socket-remapped](dns-socket-remapped.md) and [endless-orphan](endless-orphan.md) are off.
 - A worker that starts after a VIP has changed hands [cannot tell that it has](newcomer-vip.md).
 - A restore cannot tell that [a waiting change was undone](restored-undone-change.md), and takes no removed routes from a survivor that is first heard after the slots are dealt out.
 

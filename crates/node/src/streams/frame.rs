@@ -172,7 +172,7 @@ mod tests {
                 Some(ferry_wire::TenantId(u32::MAX)),
                 Some(address.ip()),
                 Some([0xFE; 6]),
-                Details { peers: Some(prefix), cut_from: Some(128) }
+                Details { peers: Some(prefix), cut_from: Some(128), part_of: Some(128) }
             );
             MAX_REMOVED_ROUTES
         ];

@@ -794,3 +794,48 @@ fn only_a_source_that_is_surely_the_tiers_must_have_its_identification() {
         );
     }
 }
+
+#[test]
+fn an_upgrade_refuses_no_range_that_a_switch_of_format_7_has_admitted() {
+    let [wide, range] = ["10.0.0.0/16", "10.0.0.0/24"].map(|prefix| via(prefix, NEW));
+    let after = routes("tenants", &[]) + &tenant("wide", 5001, &wide);
+    for is_rollback in [false, true] {
+        let mut bench = Bench::in_format(7, &(after.clone() + &tenant("narrow", 5001, &range)));
+        let start = |bench: &mut Bench, newest| {
+            let mut applicant = applicant(0);
+            applicant.formats.newest = newest;
+            bench.tier.log(Record::Joined { node: NodeId::Switch(SWITCHES[2]), applicant });
+        };
+        start(&mut bench, if is_rollback { 8 } else { 7 });
+        bench.change(&after, &[]);
+        start(&mut bench, if is_rollback { 7 } else { 8 });
+        start(&mut bench, 8);
+        bench.tell(&EVERYONE);
+        assert!(does_a_bundle_pass(&mut bench, 5001));
+    }
+}
+
+#[test]
+fn a_next_hop_that_was_named_for_part_of_a_removed_range_stays_so_for_that_part() {
+    let [gone, lower, upper, wide] = ["10.0.0.0/24", "10.0.0.0/25", "10.0.0.128/25", "10.0.0.0/22"]
+        .map(|prefix| tenant("next", 5001, &via(prefix, NEW)));
+    let first = gone.replace("next", "gone");
+    assert!(does_a_bundle_pass_after(&[&first, "", &lower, &wide]));
+    assert!(!does_a_bundle_pass_after(&[&first, "", &upper, &wide]));
+    assert!(does_a_bundle_pass_after(&[&first, "", &upper, &gone, &wide]));
+}
+
+#[test]
+fn a_later_holder_elsewhere_does_not_end_the_refusal_of_the_one_before() {
+    let wide = tenant("wide", 5001, &via("10.0.0.0/16", NEW));
+    let next = tenant("next", 5001, &via("10.0.0.0/24", OLD)) + &wide;
+    assert!(!does_a_bundle_pass_after(&[&(narrow_tenant_at_the_new_hop() + &wide), &wide, &next, &wide]));
+}
+
+#[test]
+fn a_removed_route_of_the_default_tenant_does_not_pass_for_a_named_one_with_its_mac() {
+    let wide = tenant("wide", 1, &via("10.0.0.0/16", NEW));
+    let mut bench = Bench::new(&(routes("tenants", &[("10.0.0.0/24", NEW)]) + &wide));
+    bench.change(&(routes("tenants", &[]) + &wide), &EVERYONE);
+    assert!(!does_a_bundle_pass(&mut bench, 1));
+}

@@ -185,7 +185,12 @@ impl RoutingTable {
     pub fn latest_holdings(&self, backup: &Config, waiting: Option<&WaitingChange>) -> Holdings {
         let mut all = self.holdings_in_force(backup);
         waiting.inspect(|it| it.finish(&mut all, self, backup));
-        let namesakes = self.namesakes(backup, waiting.is_some_and(|it| it.history == self.identity.history));
+        let namesakes = self.namesakes(
+            backup,
+            waiting.is_some_and(|it| {
+                it.history == self.identity.history || self.knows.get(&it.history) > Some(&it.version)
+            }),
+        );
         for holder in all.values_mut() {
             if let Some(id) = holder.tenant.as_ref().and_then(|name| namesakes.get(name)) {
                 holder.marks = [mark(id)].into();
@@ -195,8 +200,9 @@ impl RoutingTable {
     }
 
     /// The tenants that have got the name and the VNI of one in the backup since that was removed. Only its number tells
-    /// such a tenant apart. Another history numbers its tenants differently, so there only the removal shows it.
-    fn namesakes(&self, backup: &Config, is_same_history: bool) -> BTreeMap<&String, TenantId> {
+    /// such a tenant apart. A history that is not later than the backup numbers its tenants differently, so there
+    /// only the removal shows it.
+    fn namesakes(&self, backup: &Config, is_later: bool) -> BTreeMap<&String, TenantId> {
         let losers = BTreeSet::from_iter(self.removals.iter().filter_map(|(_, removal)| match removal {
             Removal::Tenant { tenant, name, .. } => Some((*tenant, name.as_deref()?)),
             _ => None,
@@ -204,7 +210,7 @@ impl RoutingTable {
         let is_namesake = |is: &Named| {
             let was =
                 backup.tenants.get(&is.name).filter(|was| was.id != is.id && was.tenant.vni == is.tenant.vni);
-            was.is_some_and(|was| is_same_history || losers.contains(&(was.id, &was.name)))
+            was.is_some_and(|was| is_later || losers.contains(&(was.id, &was.name)))
         };
         self.config.tenants.iter().filter(|it| is_namesake(it)).map(|it| (&it.name, it.id)).collect()
     }

@@ -17,7 +17,7 @@ use crate::table::{RoutingTable, Version};
 pub struct WaitingChange {
     /// Those of the backup's table.
     pub(super) history: u64,
-    version: Version,
+    pub(super) version: Version,
     /// A digest of each route that the switches were being told of.
     announced: BTreeSet<u64>,
     /// Each resource that the change concerns, with the holder that it had meanwhile.

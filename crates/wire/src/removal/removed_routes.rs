@@ -48,6 +48,9 @@ pub struct Details {
     pub peers: Option<IpNet>,
     /// If the route lost only some of its hosts, the length of its whole prefix. Any longer route was made to take them.
     pub cut_from: Option<u8>,
+    /// If its sender has been named for the rest of the removed range, the length of that range's prefix.
+    #[serde(default)]
+    pub part_of: Option<u8>,
 }
 
 impl RemovedRoute {
@@ -71,6 +74,10 @@ impl Senders<'_> {
             Self::OfTenant(_, via) => via,
         };
         via.iter().map(|hop| hop.ip().to_canonical())
+    }
+
+    fn include(self, former: IpNet, hosts: IpNet) -> bool {
+        self.next_hops().map(IpNet::from).chain(self.peers(hosts)).any(|it| it.contains(&former))
     }
 
     /// The peers that are listed for any of these hosts.
@@ -97,7 +104,7 @@ pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, 
     let losers = old.tenants.iter().filter(|it| lost.has_table(Network::from(it.id).0));
     let vnis = HashSet::from_iter(losers.map(|it| it.tenant.vni).chain([old.edge.tenants_vni]));
     let kept = HashSet::from_iter(routes(new, &vnis).map(|(entry, _)| entry));
-    let mut of_peers = Vec::new();
+    let (mut of_peers, mut taken) = (Vec::new(), HashSet::default());
     for (entry @ (Network(network), RemovedRoute(vni, prefix, mac, tenant, ..)), senders) in
         routes(old, &vnis)
     {
@@ -108,14 +115,20 @@ pub(crate) fn remember(all: &mut Vec<RemovedRoute>, old: &Config, new: &Config, 
             parts = vec![prefix];
         }
         for hosts in parts {
+            taken.insert((vni, hosts.trunc(), mac));
             let cut_from = (hosts != prefix).then(|| prefix.prefix_len());
-            let removed =
-                |hop, peers| RemovedRoute(vni, hosts, mac, tenant, hop, None, Details { peers, cut_from });
+            let removed = |hop, peers| {
+                RemovedRoute(vni, hosts, mac, tenant, hop, None, Details { peers, cut_from, part_of: None })
+            };
             all.extend(senders.next_hops().map(|hop| removed(Some(hop), None)));
             if of_peers.len() < MAX_REMOVED_ROUTES {
                 of_peers.extend(senders.peers(hosts).into_iter().map(|it| removed(None, Some(it.trunc()))));
             }
         }
+    }
+    // The wider route that a restore noted has lost these hosts, so their next route is no part of it.
+    for RemovedRoute(vni, prefix, .., wider, _) in all.iter_mut() {
+        wider.take_if(|mac| around(prefix.trunc(), 0).any(|it| taken.contains(&(*vni, it, *mac))));
     }
     all.append(&mut of_peers);
     trim(all);
@@ -152,8 +165,8 @@ fn forget_reused_hops<'a>(
     routes: impl Iterator<Item = ((u32, IpNet), ([u8; 6], Senders<'a>))>,
 ) {
     let routes = HashMap::from_iter(routes);
-    all.retain_mut(|RemovedRoute(vni, prefix, _, _, hop, wider, Details { peers, cut_from })| {
-        let shortest = cut_from.map_or(prefix.prefix_len(), |it| it.saturating_add(1));
+    all.retain_mut(|RemovedRoute(vni, prefix, _, _, hop, wider, Details { peers, cut_from, part_of })| {
+        let shortest = cut_from.map_or(part_of.unwrap_or(prefix.prefix_len()), |it| it.saturating_add(1));
         // Beside the whole of that wider route, a route for the range is no part of it.
         let mut wider_routes = around(prefix.trunc(), 0).filter(|it| it.prefix_len() < shortest);
         wider.take_if(|mac| wider_routes.any(|it| routes.get(&(*vni, it)).is_some_and(|it| it.0 == *mac)));
@@ -161,12 +174,29 @@ fn forget_reused_hops<'a>(
             .find_map(|it| routes.get(&(*vni, it)))
             .filter(|&&(mac, _)| *wider != Some(mac));
         let Some(&(_, senders)) = route else { return true };
-        let is_named = |former: IpNet| {
-            senders.next_hops().map(IpNet::from).chain(senders.peers(*prefix)).any(|it| it.contains(&former))
-        };
-        hop.take_if(|&mut hop| is_named(hop.into()));
-        !peers.is_some_and(is_named)
+        hop.take_if(|&mut hop| senders.include(hop.into(), *prefix));
+        !peers.is_some_and(|it| senders.include(it, *prefix))
     });
+
+    // A route for a part of the range says so of that part.
+    let (sorted, mut rests) = (BTreeSet::from_iter(routes.keys().copied()), Vec::new());
+    all.retain_mut(|entry| {
+        let RemovedRoute(vni, prefix, mac, tenant, hop, wider, details) = *entry;
+        let Some(former) = entry.senders() else { return true };
+        let inside = sorted.range((vni, prefix.trunc())..=(vni, prefix.broadcast().into()));
+        let named = inside.filter(|&it| wider != Some(routes[it].0) && routes[it].1.include(former, it.1));
+        let named = Vec::from_iter(named.map(|it| it.1));
+        if named.is_empty() {
+            return true;
+        }
+        let details = Details { part_of: details.part_of.or(Some(prefix.prefix_len())), ..details };
+        let rest = super::without(prefix.trunc(), &named).into_iter();
+        rests.extend(rest.map(|part| RemovedRoute(vni, part, mac, tenant, hop, wider, details)));
+        // The whole range stays listed for its MAC address.
+        entry.4.take().is_some() && entry.6.part_of.is_none()
+    });
+    all.append(&mut rests);
+    trim(all);
 }
 
 /// Those of `edge.routes`, and those of the named tenants in these VNIs.
@@ -206,7 +236,8 @@ enum Sign {
 pub struct RemovedRoutes {
     /// For each VNI and sign, the number of its table.
     tables: HashMap<(u32, Sign), u32>,
-    prefixes: PrefixTables<RemovedRoute>,
+    /// The latest whole route of each prefix, and the latest part of a wider one, which must not hide that.
+    prefixes: PrefixTables<[Option<RemovedRoute>; 2]>,
     /// The lengths that the prefixes of peers have.
     peer_lengths: BTreeSet<u8>,
     /// The VNI, the prefix and each next hop of the routes that are announced for `edge.routes`.
@@ -231,7 +262,9 @@ impl RemovedRoutes {
             for sign in [Sign::Mac(mac)].into_iter().chain(route.senders().map(Sign::Peers)) {
                 let number = all.tables.len() as u32;
                 let table = *all.tables.entry((vni, sign)).or_insert(number);
-                all.prefixes.set(table, prefix, Some(route));
+                let mut latest = all.prefixes.get(table, prefix).copied().unwrap_or_default();
+                latest[usize::from(route.6.cut_from.is_some())] = Some(route);
+                all.prefixes.set(table, prefix, Some(latest));
             }
         }
         all
@@ -256,14 +289,15 @@ impl RemovedRoutes {
         let refuses = |sign| {
             let (&table, host) = (self.tables.get(&(vni, sign))?, host()?);
             let alone = IpNet::from(host);
-            let mut removed = self.prefixes.trie(table)?.cover(&alone).map(|(_, &it)| it);
+            let mut removed = self.prefixes.trie(table)?.cover(&alone).flat_map(|(_, &it)| it).flatten();
             let (present, target) = routes.longest(vni, host)?;
             let is_present_holders = |RemovedRoute(_, prefix, mac, former, _, wider, details)| {
-                let shortest = details.cut_from.unwrap_or(prefix.prefix_len());
+                let shortest = details.cut_from.or(details.part_of).unwrap_or(prefix.prefix_len());
                 let is_for_the_range = present.prefix_len() >= shortest && wider != Some(target.mac);
                 // A holder that has the range again passes for nobody else. One with no name is known by its MAC address.
                 former.map(Network::from) == Some(target.network)
-                    || (is_for_the_range || former.is_none() && target.mac == mac)
+                    || (is_for_the_range
+                        || former.or(target.network.named_tenant()).is_none() && target.mac == mac)
                         && self.is_named_for(peer, host, (present, target), routes)
             };
             (!removed.all(is_present_holders)).then_some(target.mac)

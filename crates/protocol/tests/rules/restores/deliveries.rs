@@ -153,6 +153,8 @@ fn a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route(
 fn a_restore_in_format_7_keeps_a_removed_tenants_hosts_out() {
     let mut lost = ClusterState::new(1, crate::tier::config(""));
     lost.table.format = ferry_wire::format::FIRST_TAGGED;
+    let node = ferry_wire::NodeId::Switch(crate::tier::SWITCHES[0]);
+    lost.apply(&Record::Joined { node, applicant: crate::tier::applicant(0) }, 0);
     edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/8", 1).into()]);
     let backup = lost.clone();
     set(&mut lost, "beta", tenant(1, &["10.0.0.0/24"]));
@@ -222,7 +224,7 @@ fn a_later_tenant_of_the_same_name_gets_nothing_of_the_one_in_the_backup() {
         set(&mut lost, "owner0", None);
         set(&mut lost, "owner0", owner(public));
         let once = restore(&backup, &lost);
-        for restored in [&once, &restore(&backup, &once)] {
+        for restored in [&once, &restore(&backup, &once), &restore(&backup, &restore(&lost, &lost))] {
             assert_eq!(restored.config().tenants.get("owner0").unwrap().tenant.routes, []);
         }
         assert_eq!(restore(&lost, &once).config().tenants.get("owner0").unwrap().tenant.routes.len(), 1);
