@@ -50,11 +50,10 @@ struct Reprieve {
 impl FailureDetector {
     /// The fences and expiries that are due.
     pub fn decide(&self, now: Time, cluster: &ClusterState, records: &mut Vec<Record>) {
-        // Ahead of its fence, or its next join, which would otherwise count as a failure.
-        let leaving = self.fences.leaving.difference(&cluster.leaving).filter(|&&it| cluster.is_member(it));
-        records.extend(leaving.map(|&owner| Record::Leaving { owner }));
         let due = self.lost_workers(now, cluster).filter(|&it| self.reprieve(now, it, cluster).is_none());
         let due = due.filter(|&it| !self.may_be_first_of_an_outage(now, it, cluster));
+        // Until the log has that it is leaving, its fence would count as a failure.
+        let due = due.filter(|&it| self.leaving_spares(cluster).all(|spare| spare != it));
         records.extend(due.map(|owner| Record::Fenced { owner }));
         let expired = cluster.fenced.keys().filter(|&&owner| self.expiry.is_due(now, owner, cluster));
         records.extend(expired.map(|&owner| Record::Expired { owner }));
@@ -86,6 +85,15 @@ impl FailureDetector {
         if let NodeId::Worker(worker) = node {
             self.fences.joining.insert(worker, now);
         }
+    }
+
+    /// The spares that have told the switches that they are leaving, and of which the log does not say so yet.
+    pub fn leaving_spares(&self, cluster: &ClusterState) -> impl Iterator<Item = Owner> {
+        self.fences
+            .leaving
+            .iter()
+            .copied()
+            .filter(|&it| cluster.is_member(it) && !cluster.leaving.contains(&it))
     }
 
     pub(super) fn note_leaving_spare(&mut self, worker: Owner) {
