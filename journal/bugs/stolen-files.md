@@ -5,7 +5,7 @@ breaks = []
 harm = "security"
 summary = "Stolen files that a whole role shares can forge any node's datagrams, and a stolen hash key cannot be replaced."
 when = "A switch's or an instance's files are stolen."
-effect = "If they are its role's files, the thief can forge any node's datagrams until the keys are rotated. A thief who has joined the tier can aim flows at one instance for good."
+effect = "If they are its role's files, or are not pairwise yet, the thief can forge any node's datagrams until the keys are rotated. A thief who has joined the tier can aim flows at one instance for good."
 remedy = "Give each node files of its own, with `ferry keys issue`. After a theft, `ferry keys revoke` that node."
 +++
 
@@ -16,6 +16,8 @@ It is what is left of [shared-secret](shared-secret.md), by a reading of the cod
 
 ## Cause
 A role's files serve a node of any id, so they have the master key from which each pair's key is derived.
+
+Keys of format 7 stay shared through a rotation that cannot ask the tier for its format, as with `--unchecked`, and nothing says so. An independent test found that.
 
 Every switch must know the hash key, which is fixed when a tier is founded. And the stock etcd that `ferry up` falls back on admits any node of the tier. The test shows neither of those.
 

@@ -12,10 +12,12 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use rcgen::{Issuer, KeyPair};
 use rustls::pki_types::{ServerName, UnixTime};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::certificate::{leaf_params, names, new_key, root_params};
-use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, numbered_line, rotating_tokens};
+use super::secrets::{
+    FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, numbered_line, read_key_file, rotating_tokens,
+};
 use super::{
     Contents, Generation, Keys, NodeName, Role, Stage, Token, hex, pairwise, parse_certificates, random,
     read, write_private,
@@ -60,8 +62,30 @@ struct Secrets {
     root: String,
     /// None if the directory was made by a release that threw it away, or has lost `authority.json`.
     root_key: Option<String>,
+    #[serde(serialize_with = "write_fabric", deserialize_with = "read_fabric")]
     fabric: String,
     tokens: [String; 2],
+}
+
+/// A build of format 7 cannot read a master key. It would take that for a shared secret, and give it to every node.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+enum StoredFabric {
+    Shared(String),
+    Master { master: String },
+}
+
+fn write_fabric<S: Serializer>(secret: &str, serializer: S) -> Result<S::Ok, S::Error> {
+    match pairwise::is_master(secret) {
+        true => StoredFabric::Master { master: secret.into() }.serialize(serializer),
+        false => secret.serialize(serializer),
+    }
+}
+
+fn read_fabric<'de, D: Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    let (StoredFabric::Shared(secret) | StoredFabric::Master { master: secret }) =
+        StoredFabric::deserialize(deserializer)?;
+    Ok(secret)
 }
 
 impl Secrets {
@@ -132,7 +156,7 @@ impl State {
                 number,
                 root: root.trim().into(),
                 root_key: None,
-                fabric: fabric_secret(dir, number)?,
+                fabric: fabric_secret(dir, Role::Switch, number)?,
                 tokens,
             })
         };
@@ -346,8 +370,12 @@ impl Authority {
                 replace(&dir.join(FABRIC_SECRET), fabric)?;
             }
             (Role::Switch | Role::Instance, _) => {
-                let lines: Result<String> = generations.iter().map(|it| it.fabric_lines(node)).collect();
-                replace(&dir.join(FABRIC_SECRET), &lines?)?
+                let lines =
+                    generations.iter().map(|it| match node.is_some() && pairwise::is_master(&it.fabric) {
+                        true => Ok(numbered_line(it.number, pairwise::PAIRWISE)),
+                        false => it.fabric_lines(None),
+                    });
+                replace(&dir.join(FABRIC_SECRET), &lines.collect::<Result<String>>()?)?
             }
             (Role::Coordinator, _) => {
                 if self.is_rotating() {
@@ -361,6 +389,13 @@ impl Authority {
             (Role::Log, _) => {}
         }
         self.write_certificate(dir, role, node)?;
+        let pairwise = generations.iter().filter(|it| pairwise::is_master(&it.fabric));
+        let pairwise = pairwise.filter(|_| matches!(role, Role::Switch | Role::Instance));
+        let lines = pairwise.map(|it| it.fabric_lines(node)).collect::<Result<String>>()?;
+        if !lines.is_empty() {
+            let (key, _) = read_key_file(&role.key_path(dir))?;
+            replace(&role.key_path(dir), &format!("{}\n{lines}", key.trim_end()))?;
+        }
         let roots: Vec<_> = generations.iter().map(|it| it.root.trim()).collect();
         replace(&Keys::authority_path(dir), &roots.join("\n"))
     }

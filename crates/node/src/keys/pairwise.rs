@@ -16,7 +16,7 @@ use aws_lc_rs::hmac::{self, HMAC_SHA256};
 use super::{NodeName, Role, hex, random};
 
 const MASTER: &str = "master";
-const PAIRWISE: &str = "pairwise";
+pub(super) const PAIRWISE: &str = "pairwise";
 const KEY_DIGITS: usize = 2 * size_of::<Key>();
 
 type Key = [u8; 32];

@@ -5,7 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 
-use super::read;
+use super::pairwise::{PAIRWISE, is_master};
+use super::{Role, read};
 
 pub(super) const FABRIC_SECRET: &str = "fabric.secret";
 /// Both generations' tokens, which a coordinator accepts during a rotation.
@@ -52,13 +53,26 @@ impl FabricSecrets {
     }
 }
 
-/// A file with no numbered lines is the first generation's secret.
-pub(super) fn fabric_secret(dir: &Path, generation: u32) -> Result<String> {
+/// A file with no numbered lines is the first generation's secret. A pairwise one is in the role's key file instead, since
+/// a switch and an instance may share a directory.
+pub(super) fn fabric_secret(dir: &Path, role: Role, generation: u32) -> Result<String> {
     let path = dir.join(FABRIC_SECRET);
     let text = read(&path)?;
     let whole: String = text.split_whitespace().collect();
     let secrets = numbered_lines(&text).unwrap_or_else(|| [(1, whole)].into());
-    long_enough(&path, secrets.get(&generation).with_context(|| lacks(&path, generation))?)
+    let secret = secrets.get(&generation).with_context(|| lacks(&path, generation))?;
+    if secret != PAIRWISE {
+        return long_enough(&path, secret);
+    }
+    let path = role.key_path(dir);
+    let secrets = numbered_lines(&read_key_file(&path)?.1).unwrap_or_default();
+    let whole = secrets.get(&generation).filter(|it| it.ends_with(PAIRWISE) || is_master(it));
+    long_enough(&path, whole.with_context(|| lacks(&path, generation))?)
+}
+
+/// Its private key, and the numbered lines that follow that.
+pub(super) fn read_key_file(path: &Path) -> Result<(String, String)> {
+    Ok(read(path)?.split_inclusive('\n').partition(|line| !line.starts_with("generation ")))
 }
 
 /// The operator's token and the viewer's.

@@ -13,7 +13,7 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 
 use super::pairwise::share_of;
-use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, rotating_tokens};
+use super::secrets::{FABRIC_SECRET, ROTATING_TOKENS, fabric_secret, read_key_file, rotating_tokens};
 use super::{
     Contents, FabricSecrets, Generation, Holder, Keys, Role, Stage, Token, parse_certificates, provider, read,
 };
@@ -44,7 +44,8 @@ impl KeySet {
         let paths = [Keys::authority_path(dir), role.certificate_path(dir), role.key_path(dir)];
         let [roots_name, certificate_name, key_name] =
             paths.each_ref().map(|path| path.display().to_string());
-        let (roots_pem, certificate_pem, key_pem) = (read(&paths[0])?, read(&paths[1])?, read(&paths[2])?);
+        let (roots_pem, certificate_pem, key_pem) =
+            (read(&paths[0])?, read(&paths[1])?, read_key_file(&paths[2])?.0);
 
         let (store, roots) = read_roots(&roots_pem).context(roots_name)?;
         let der = parse_certificates(&certificate_pem).context(certificate_name.clone())?.swap_remove(0);
@@ -73,7 +74,7 @@ impl KeySet {
 
         let mut fabric = FabricSecrets { sealing: certificate.generation, ..FabricSecrets::default() };
         for root in roots.iter().filter(|_| matches!(role, Role::Switch | Role::Instance)) {
-            fabric.accepted.insert(root.generation, fabric_secret(dir, root.generation)?);
+            fabric.accepted.insert(root.generation, fabric_secret(dir, role, root.generation)?);
         }
         Ok(Self {
             client: Arc::new(client),
@@ -129,7 +130,7 @@ impl KeySet {
             *secret = share_of(secret, name).with_context(|| {
                 format!(
                     "{} is not that of {name}; copy all of this node's files",
-                    dir.join(FABRIC_SECRET).display()
+                    name.role.key_path(dir).display()
                 )
             })?;
         }

@@ -147,18 +147,28 @@ fn a_running_node_refuses_files_that_would_cut_it_off() {
 }
 
 #[test]
-fn a_running_node_takes_its_roles_fabric_secret_for_its_own_and_refuses_another_nodes() {
+fn a_switch_and_an_instance_can_share_a_directory() {
     let (dir, authority) = authority(&["switch-1", "instance-1"]);
-    let (running, file) = (Node::start(&authority, "switch-1"), ["fabric.secret".into()]);
-    assert_eq!(running.give(dir.path(), &file).refusal, None);
-    let refusal = running.give(&authority.folder_of(name("instance-1")), &file).refusal.unwrap_or_default();
-    assert!(refusal.contains("is not that of switch-1"), "{refusal}");
+    let (running, instances) = (Node::start(&authority, "switch-1"), authority.folder_of(name("instance-1")));
+    assert_eq!(running.give_all(&instances).refusal, None);
+    let of_its_role = ["fabric.secret", "switch.key", "switch.pem"].map(String::from);
+    assert_eq!(running.give(dir.path(), &of_its_role).refusal, None);
+    assert_eq!(running.give_all(&instances).refusal, None);
+}
+
+#[test]
+fn a_master_key_is_not_stored_where_a_build_of_format_7_would_take_it_for_a_shared_secret() {
+    let (dir, _authority) = authority(&[]);
+    let state: serde_json::Value =
+        serde_json::from_str(&read(&dir.path().join("authority.json")).unwrap()).unwrap();
+    assert!(state["generations"][0]["fabric"].is_object());
 }
 
 #[test]
 fn keys_of_format_7_stay_as_they_are_until_a_rotation_of_a_tier_that_has_left_it() {
     let ((dir, first), old) = (authority(&[]), "0123456789abcdef".repeat(4));
-    let (state, master) = (dir.path().join("authority.json"), secrets::fabric_secret(dir.path(), 1).unwrap());
+    let (state, master) =
+        (dir.path().join("authority.json"), secrets::fabric_secret(dir.path(), Role::Switch, 1).unwrap());
     fs::write(&state, read(&state).unwrap().replace(&master, &old)).unwrap();
     drop(first);
     let mut authority = Authority::open(dir.path()).unwrap();
