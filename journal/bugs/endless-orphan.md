@@ -3,15 +3,15 @@ status = "open"
 severity = "medium"
 breaks = ["B16", "D49"]
 harm = "refusal"
-summary = "After a failover, a backend that has served several VIPs and keeps sending to a client can keep that client out for ever."
-when = "An instance dies, and a VIP's only backend goes on sending UDP to one of its clients. That backend has had another VIP, or may have, as in a tier that was restored or upgraded from format 7, or the client came through the NAT. A flood of such streams does it at any VIP."
-effect = "That client's port is refused for as long as the backend sends."
-remedy = "Give each VIP a backend port of its own. Have the client use another port, or stop the sender."
+summary = "After a failover, a UDP server that keeps sending to a dead flow can stay barred for ever in that slot."
+when = "An instance dies, and a UDP server goes on sending to one of its flows."
+effect = "New flows to that server are refused in that slot."
+remedy = "Have the client use another port, or stop the sender."
 +++
 
 # endless-orphan: after a death, a UDP server that never stops sending is barred for ever
 
-Part of it is mended. A client that tries again from the same port comes back, unless its VIP's only backend has served another VIP, or backends have more orphans than the slot has room for flows.
+Part of it is mended. A client that tries again from the same port comes back, unless its VIP has no other backend, or backends have more orphans than the slot has room for flows.
 
 ## How it showed
 In a slot alone. Both ends of a tunnel have fixed ports, and send every 25 s. Their owner dies. Seven hours later the client is still refused, though it has been told a thousand times. On the shipped program, with a timeout of 4 s, none of 2,000 such clients came back.
@@ -32,19 +32,13 @@ Backends send to their clients' ports, which have no such bound. A slot notes as
 
 Such a client never gets the backend that still sends to it. That backend's packets do not name their VIP, so the old stream could seem to come from another VIP.
 
-### A VIP with one backend
-If the backend serves two VIPs there is no fix. Take two runs, in which the dead flow was to the one and to the other. The backend's packets are the same in both, and so is the client's new packet to the first VIP.
+### Why a VIP with one backend has no fix yet
+If the backend serves two VIPs there is none. Take two runs, in which the dead flow was to the one and to the other. The backend's packets are the same in both, and so is the client's new packet to the first VIP.
 So an heir that lets it in passes the second VIP's stream under the first one's address, in the second run. That is the test which is expected to fail.
 
 To let the client in if that backend serves no other VIP is not sound. A flow keeps its backend when the configuration changes, so the backend may have been another VIP's when the stream began. The heir sees the same packets and the same configuration
-either way, and would pass the other VIP's stream under this one's address. So from format 8 the table remembers the VIPs that each backend has left, and the client is let in if its backend has had no other. A tunnel to a forwarded port is then back two timeouts after the death.
-
-These stay barred, since the stream may be another's:
-
-- A client that came through the NAT, whose port may have another tenant by now.
-- Every backend, once the table may lack an entry. That is after a restore, after 2,048 entries, and after an upgrade from format 7 if the tier has had several VIPs and a change of configuration.
-
-To forget only the oldest entries was built first. A review showed that an old VIP's stream could then pass in a new one's name.
+either way, and would pass the other VIP's stream under this one's address. A fix needs the log to remember which VIPs each backend has ever served. That was built in 607dd8c3 and 3267a22b, and undone.
+A tier that is founded anew trusted its empty list while the old tier's backends still sent, so the fix had turned a refusal into a rare wrong answer. A reading of the code found that.
 
 ## Cost
 Reasoned. For each of the three kinds of flow, up to 260 kB more in a slot, and 9 bytes for each of its public ports beyond 4,096. A forger can cause all that after a death, and `max_flows` does not count it.
@@ -55,13 +49,12 @@ It is 27 bytes a port, where a flow's record has 59: at Harborline, with 1,024 s
   `a_client_that_is_let_in_gets_no_port_to_which_an_orphan_sends`, `clients_are_let_in_beside_five_thousand_orphans` and `none_is_let_in_while_such_a_port_may_be_unknown` in `crates/flows/tests/slot/orphans.rs`.
 - `clients_are_let_in_beside_more_orphans_than_the_slot_has_ports`, `nor_does_it_get_one_whose_orphan_could_not_be_told_apart` and
   `a_vips_clients_are_let_in_beside_as_many_orphans_as_the_slot_has_room_for_flows_and_no_more` in `crates/flows/tests/slot/orphans.rs`.
-- `so_does_the_client_of_a_backend_that_has_served_no_other_vip` and `a_backend_may_have_served_any_vip_if_the_configuration_changed_under_format_7` in `crates/flows/tests/slot/orphans.rs`.
 - Expected to fail: `so_does_the_client_of_a_vip_that_has_only_one` in `crates/flows/tests/slot/orphans.rs`.
 
 On the shipped program all 500 tunnels of `orphans` and all 200 clients of `orphans:balanced` came back, none was silently remapped, and no packet reached another tenant.
 
 ## Known issue
-After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the sender is their VIP's only backend and may have served another, if backends send to more such flows than the slot has room for, or if a forger sends to every port of the slot. Have the client use another port, or keep the sender silent for `timeouts.udp`.
+After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the sender is their VIP's only backend, if backends send to more such flows than the slot has room for, or if a forger sends to every port of the slot. Have the client use another port, or keep the sender silent for `timeouts.udp`.
 
 ## Review
 The review of listener-remap found it. The fix was read against a second death, a move, a frozen switch and full notes, and no remap or misdelivery was found.
@@ -76,4 +69,4 @@ A second reader found that as strict: the ports that the old case called unknown
 An earlier build would ignore a port that is noted alone, so the state has format 4.
 
 ## The conditions in full
-After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the sender is their VIP's only backend and may have served another, if backends send to more such flows than the slot has room for, or if a forger sends to every port of the slot. Have the client use another port, or keep the sender silent for `timeouts.udp`.
+After an instance dies, a UDP server that goes on sending to one of its flows gets no new flows in that flow's slot for two timeouts, and after that only from clients that are refused and try again from the same port. Even those stay barred if the sender is their VIP's only backend, if backends send to more such flows than the slot has room for, or if a forger sends to every port of the slot. Have the client use another port, or keep the sender silent for `timeouts.udp`.

@@ -4,8 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
-use ferry_wire::config::{Affinity, Backend, BackendId, BackendState, ServicePort, Vip, VipId, VipProtocol};
-use ferry_wire::table::RoutingTable;
+use ferry_wire::config::{Affinity, Backend, BackendId, BackendState, Vip, VipId, VipProtocol};
 use ferry_wire::{Config, Network, SlotId};
 use foldhash::{HashMap, HashSet};
 
@@ -26,8 +25,6 @@ pub struct Vips {
     udp_vips: HashMap<SocketAddr, Option<SocketAddr>>,
     /// For each VIP that shares a backend's UDP with one at the port of DNS or NTP, that port.
     query_ports: HashMap<SocketAddr, u16>,
-    /// For each backend, the VIP that it serves by UDP, or None if it has ever had another.
-    only_vips_ever: HashMap<(Network, SocketAddr), Option<SocketAddr>>,
 }
 
 /// One VIP, for one protocol.
@@ -59,28 +56,7 @@ impl Vips {
             }
         }
         let query_ports = query_ports(config);
-        Self {
-            ipv4_candidates: ipv4_candidates(&services),
-            services,
-            addresses,
-            udp_vips,
-            query_ports,
-            only_vips_ever: HashMap::default(),
-        }
-    }
-
-    pub fn follow_history(&mut self, table: &RoutingTable) {
-        let Some(former) = table.known_former_backends() else { return };
-        let listed = table.config.udp_backends().map(|(backend, vip)| (backend, Some(vip)));
-        for (ServicePort(tenant, backend), vip) in listed.chain(former.iter().copied()) {
-            let network = tenant.map_or(Network::BACKENDS, Network::from);
-            self.only_vips_ever.entry((network, backend)).or_insert(vip).take_if(|it| Some(*it) != vip);
-        }
-    }
-
-    /// Whether this backend has never had a UDP flow through another VIP.
-    pub fn has_served_only(&self, vip: SocketAddr, network: Network, backend: SocketAddr) -> bool {
-        self.only_vips_ever.get(&(network, backend)) == Some(&Some(vip))
+        Self { ipv4_candidates: ipv4_candidates(&services), services, addresses, udp_vips, query_ports }
     }
 
     /// The port of DNS or NTP under which this server's answers may come, if any.

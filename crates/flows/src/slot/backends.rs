@@ -45,8 +45,6 @@ impl Slot {
     /// them for a flow that was lost, or for another VIP's that has ended. If no backend is left, a closed flow gives way, or
     /// else the best backend is shown another port. With affinity there is no next best.
     ///
-    /// As a last resort, a lost flow's client gets the backend that still sends to it, if that can only be for this VIP.
-    ///
     /// A client that came through the NAT has few other ports. So its query keeps its own, if its identifier tells its answer
     /// from the other VIP's.
     pub(super) fn choose_backend(
@@ -87,15 +85,6 @@ impl Slot {
             best(&|it| is_free(it, Some(id), |_| false))
                 .inspect(|_| opening.set_queries(queries.on_reused_port()))
         });
-        // The client has been told of the loss. A port of the pool may be another tenant's by now.
-        let may_resume = |backend| {
-            let flow = to(self.aliases().of(backend, &hasher));
-            cx.policy.vips.has_served_only(connection.destination, network, backend)
-                && !cx.policy.is_in_pool(connection.source.ip())
-                && self.rival(&flow, replaced, now_ns, cx).is_none()
-                && !self.meets_other_vips_stream(&flow, backend, None, now_ns, cx)
-        };
-        let unchanged = unchanged.or_else(|| may_be_orphan.then(|| best(&may_resume))?);
         let backend = unchanged.or_else(|| best(&|_| true)).ok_or(Discard::NoBackend)?;
         let mut flow = to(self.ports.aliases.pin(backend, &hasher));
         if unchanged.is_none() {

@@ -5,9 +5,7 @@ use std::time::Duration;
 
 use ferry_flows::{Discard, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::VERSION;
 use ferry_wire::packet::build::Transport;
-use ferry_wire::table::{Change, RoutingTable};
 use ferry_wire::{Config, Side};
 
 use crate::moving::moved;
@@ -149,65 +147,6 @@ fn so_does_the_client_of_a_vip_with_another_backend() {
         assert!(tunnel_comes_back(&mut successor, (Backends, &udp(v4(old), CLIENT)), (Outside, &client)));
         assert_ne!(successor.balances(&client), v4(old));
     }
-}
-
-fn with_one_vip(position: usize) -> ferry_wire::Config {
-    let mut config = config(1);
-    config.vips = vec![config.vips[position].clone()];
-    config
-}
-
-fn comes_back_under(table: &RoutingTable, client: SocketAddrV4) -> bool {
-    let mut successor = Tier::successor(&table.config);
-    successor.cx.policy = ferry_flows::Policy::of(table);
-    tunnel_comes_back(&mut successor, (Backends, &udp(BACKEND, client)), (Outside, &udp(client, VIP)))
-        && successor.forwards(Backends, &udp(BACKEND, client), Outside).source == VIP
-}
-
-#[test]
-fn so_does_the_client_of_a_backend_that_has_served_no_other_vip() {
-    let (own, other) = (&with_one_vip(0), &with_one_vip(1));
-    let none = &ferry_wire::Config { vips: Vec::new(), ..config(1) };
-    for (history, is_back) in [
-        (&[own][..], true),
-        (&[own, none, own], true),
-        (&[other, own], false),
-        (&[other, none, own], false),
-        (&[&config(1), own], false),
-    ] {
-        assert_eq!(comes_back_under(&table_after(VERSION, history), CLIENT), is_back, "{history:?}");
-    }
-    let hairpinned = end([203, 0, 113, 1], 40_000);
-    assert!(
-        !comes_back_under(&table_after(VERSION, &[own]), hairpinned),
-        "that port may be another tenant's"
-    );
-}
-
-#[test]
-fn a_backend_may_have_served_any_vip_if_the_configuration_changed_under_format_7() {
-    let (own, other) = (&with_one_vip(0), &with_one_vip(1));
-    for (history, is_back) in [(&[own][..], true), (&[own, own], true), (&[other, own], false)] {
-        let mut table = table_after(7, history);
-        assert!(!comes_back_under(&table, CLIENT));
-        table.slots[0].epoch = RoutingTable::FIRST_EPOCH;
-        table.apply(&Change::Finalized { format: VERSION });
-        assert_eq!(comes_back_under(&table, CLIENT), is_back);
-    }
-}
-
-#[test]
-fn so_may_one_that_was_unlisted_then_or_that_a_lost_log_knew() {
-    let (own, mut other) = (with_one_vip(0), with_one_vip(1));
-    other.vips[0].backends = vec![backend(2, 1)];
-    let mut table = table_after(7, &[&config(1), &other]);
-    table.slots[0].epoch = RoutingTable::FIRST_EPOCH;
-    table.apply(&Change::Finalized { format: VERSION });
-    table.apply(&Change::Configured { config: own.clone().into() });
-    assert!(!comes_back_under(&table, CLIENT));
-    let mut restored = table_after(VERSION, &[&own]);
-    restored.identity.history += 1;
-    assert!(!comes_back_under(&restored, CLIENT));
 }
 
 // Known issue: journal/bugs/endless-orphan.md

@@ -312,7 +312,6 @@ impl RoutingTable {
         self.retired_vips.extend(remains.vips.iter().filter(|&&vip| known.insert(vip)).take(room));
         self.former_ports.extend(&remains.ports);
         self.trim_former_ports();
-        self.doubt_backends();
         inherit_removed_routes(&mut self.removed_routes, &remains.removed_routes);
         self.configured = self.version;
     }

@@ -2,7 +2,6 @@
 
 mod announce;
 mod edit;
-mod former_backends;
 mod former_ports;
 mod former_protocols;
 mod name;
@@ -21,7 +20,6 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::edit::{Patch, VipEdit, VipRemoval, apply_patch};
-pub use self::former_backends::FormerBackend;
 pub use self::former_ports::{FormerPort, PortRole};
 pub use self::name::VipName;
 pub use self::service_ports::{FIRST_EPHEMERAL_PORT, ServicePort};
