@@ -13,12 +13,15 @@ remedy = "Filter forged addresses on both sides of the tier."
 
 Part of it is mended. 
 
-## Why no tier can prevent it
+## What no tier can prevent, and what one could
 
 Whoever has guessed both windows needs no flaw in the tier. He sends one window of data around his guess, in one end's name. The other end accepts that as the next bytes, so he now knows the exact number that it expects, and resets the connection there.
 Any system must pass those packets, since it sees the same when the true end sends data and then aborts.
 
-The tier only makes it cheaper by a small factor: it goes by the largest window ever offered, on both sides of the true number. To probe both ends before forgetting a record would not help. The same forger can move the record's numbers until true segments no longer fit.
+That shows only that a forger can end the connection at its ends. It does not show that the tier must forget a connection that both ends still hold, as it does on the marked test's packets. So this is a bug, and not a limit.
+
+The tier also makes the guess cheaper by a small factor: it goes by the largest window ever offered, on both sides of the true number. To probe both ends before forgetting a record has not been tried.
+It would not be enough by itself, since the same forger can move the record's numbers until true segments no longer fit.
 
 ## How it showed
 

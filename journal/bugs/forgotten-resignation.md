@@ -1,8 +1,17 @@
 +++
-status = "mended"
+status = "open"
+severity = "low"
+breaks = ["D52"]
+harm = "lost packets"
+summary = "If the last voting switch is killed as it leaves, with its disk hung, a flow can time out while a new switch holds its packet."
+when = "The only voting switch has SIGTERM, and its disk hangs from then until it is killed. It restarts while it and an instance are cut off from the coordinators, and a new switch joins beyond the partition."
+effect = "That instance ends a flow as idle though a packet of it waits in the new switch. The packet is refused when the partition heals."
+remedy = "Let a new switch join before you stop the last one."
 +++
 
 # forgotten-resignation: a recovered switch vouches that no other has joined, though it had resigned
+
+Most of it is mended. [One case](#known-issue) is left.
 
 ## How it showed
 In seed 3000000661 of the simulator, at 96a4c708. The only voter had SIGTERM, and was cut off together with an instance. It stayed for its vote, was killed, and recovered from its disk.
@@ -16,7 +25,12 @@ The process that recovered did not know of the resignation, and vouched again.
 A switch that is asked to exit notes that in its table's file. A process that recovers from such a file does not vouch.
 
 ## Cost
-While no coordinator leads, workers beside such a switch keep idle flows, as they did while it was resigning. The resignation does not wait for that write, so a disk that hangs from the signal until the kill still lacks the note.
+While no coordinator leads, workers beside such a switch keep idle flows, as they did while it was resigning.
+
+## Known issue
+The resignation does not wait for the note to be written, so a disk that hangs from the signal until the kill still lacks it. The process that recovers then vouches as before.
+No fix has been tried. To resign only after the write would keep a switch with a broken disk from ever giving up its vote.
 
 ## Tests
 - `a_flow_is_kept_for_a_new_switch_though_the_last_voter_has_recovered_since_it_resigned` in `crates/sim/tests/races/watermark.rs`
+- Expected to fail: `so_it_is_if_that_voters_disk_hung_from_the_signal_until_the_kill` in `crates/sim/tests/races/watermark.rs`

@@ -18,7 +18,10 @@ A review of the fix for [ignored-filled](ignored-filled.md) found that this part
 The leader knows that a next hop ignores a spare only if it has seen it answer another instance meanwhile. It keeps that in memory alone, for five minutes, and a new worker has no such history.
 
 ## Fix
-None has been tried. To fill no spare during an outage would let a next hop that has died for good keep the tier from growing.
+To fill no spare during an outage would let a next hop that has died for good keep the tier from growing.
+
+Commit 9d3d1b0f has part of a fix: it covers both restarts, but still fills a spare that joins during the outage if there is no other.
+It is not merged, because that commit and 09de829f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet, and that loss has not been traced.
 
 ## Tests
 - Expected to fail: `an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled` in `crates/sim/tests/races/size/destinations.rs`

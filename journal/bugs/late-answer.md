@@ -75,6 +75,9 @@ And a worker that moves nothing still takes a next hop for silent if the answers
 
 The rest is open. To wait no longer than the hold for a next hop that is known to ration its echoes would keep the time, and reorder its packets when its path stalls.
 
+Commit 09de829f has a fix for one part: a source whose stall would take a packet over 50 ms aborts the hold, once for each slot.
+It is not merged, because that commit and 9d3d1b0f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet, and that loss has not been traced.
+
 ## Cost
 During a move, a next hop that misses a marker, or suddenly takes over 10 ms, gets up to seven more echoes, and eight more if addresses are retired, at most twice until it answers, and more repeats. That uses up sooner what one that rations them allows, so its packets may wait where they did not.
 A next hop that dies during a move is found up to 0.9 s later than it was, though still within 1.5 s. Until then each move keeps back its packets. If both sets of copies are lost, a switch that has stopped is got round only one address at a time.

@@ -36,7 +36,10 @@ A source that resumed served 64 held packets of one switch before any of the nex
 See `a_source_that_resumes_serves_the_held_packets_of_all_switches_in_turn` in `crates/sim/tests/races/overload/hand_overs.rs`.
 
 For the second, it was tried to have a source abort a hold, once for each slot, as soon as its age and the most by which its gathered work had outrun that came to 10 ms more than `hold_deadline`. All three races below then passed.
-But it aborts a move just when the load calls for it: `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on` failed, since an overloaded source's slot moved too late. To spare a source that is saturated was not tried, and no seeds were run.
+But it aborts a move just when the load calls for it: `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on` failed, since an overloaded source's slot moved too late. No seeds were run.
+
+Commit 09de829f has part of a fix: such an abort, once for each slot, and never by an overloaded source.
+It is not merged, because that commit and 9d3d1b0f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet, and that loss has not been traced.
 
 ## Cost
 One comparison for each packet, not measured. At the shipped program's cost of a packet, 5 ms is over 10,000 of them, so the limit is not reached.

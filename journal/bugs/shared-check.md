@@ -19,7 +19,10 @@ Then the first tenant's router at 1 stopped too, and all of the second's flows w
 A worker keeps one state for each next hop's address, and pings it with the VNI, MAC and gateway of the first route that checks it (`Egress::configure_groups`).
 
 ## Fix
-None was tried. Each checked VNI at a next hop needs probes and a state of its own, apart from the barrier pings that order a move, and within the next hop's limit on pings.
+Each checked VNI at a next hop needs probes and a state of its own, apart from the barrier pings that order a move, and within the next hop's limit on pings.
+
+Commit 9d3d1b0f has such a fix, though it is slow to find over two routers that die together.
+It is not merged, because that commit and 09de829f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet, and that loss has not been traced.
 
 ## Tests
 - `each_network_goes_by_its_own_routers_answers` in `crates/protocol/src/next_hop/tests.rs`, expected to fail

@@ -51,6 +51,7 @@ whose first answer was lost.
 A reading of the journal found that the fix refuses a connection while nothing is short. The audit [saw seven such resets](../runs/traces-of-fb25394a.md), and was taught to excuse them.
 
 A draining backend is still listed and serves its flows, so it could be given the repeated SYN. The marked test asks for that. The first test above asks for the reset there too, so a fix must narrow it to unlisted backends.
-For a backend that is unlisted or down, no better answer than the reset is known.
+So could a backend that is listed but found down: the address is still its own, so a copy of the SYN is safe, and might succeed.
+Only for an unlisted backend is there no better answer than the reset, since another service may have its address.
 
 **Tried and undone:** a listed backend got two more copies of the SYN before the reset. A client of a retired backend that is dead then waited 3 to 7 s for its refusal, and `a_client_that_is_connecting_to_a_retired_backend_is_refused` failed.

@@ -270,13 +270,16 @@ fn a_switch_which_nobody_on_the_owners_side_knows_of_takes_no_packet_until_one_d
 
 /// The only switch resigns, and is cut off with the workers before it learns that the log has let it. It stays for its
 /// vote, is killed, and recovers. Meanwhile switch 1 has joined, and had no voter to wait for.
-#[test]
-fn a_flow_is_kept_for_a_new_switch_though_the_last_voter_has_recovered_since_it_resigned() {
+fn after_the_last_voter_has_recovered(disk_hangs: bool) -> Script {
     let mut setup = Setup { idle_switches: 1..2, ..Setup::plain(1) };
     setup.config.switches = 1;
     let mut script = Script::silent(setup, 0);
     let stop = ferry_sim::Stop { routed_around_after: ms(1), restart_after: Some(ms(1)) };
-    script.wait(s(3)).world.terminate_switch(SwitchId(0), stop);
+    script.wait(s(3));
+    if disk_hangs {
+        script.world.stall_switch_disk(SwitchId(0), ms(5500));
+    }
+    script.world.terminate_switch(SwitchId(0), stop);
     while script.wait(ms(1)).world.cluster().table.next_voters.is_none() {}
     script.wait(ms(20)).now(&[switch(0), A], cut(&[&COORDINATORS[..], &[switch(1), B, C]].concat()), s(16));
     script.wait(s(2)).world.add_switch(SwitchId(1));
@@ -286,7 +289,19 @@ fn a_flow_is_kept_for_a_new_switch_though_the_last_voter_has_recovered_since_it_
     assert!(script.wait(ms(1)).servers(0) == [A]);
     script.wait(s(1)).world.traffic.talk_through(flow, SERVER, SwitchId(1));
     assert_eq!(script.wait(s(10)).counter(switch(1), "packets_total"), 1);
-    assert_eq!(script.counter(A, "refused_total"), 0);
+    script
+}
+
+#[test]
+fn a_flow_is_kept_for_a_new_switch_though_the_last_voter_has_recovered_since_it_resigned() {
+    assert_eq!(after_the_last_voter_has_recovered(false).counter(A, "refused_total"), 0);
+}
+
+// Known issue: journal/bugs/forgotten-resignation.md
+#[test]
+#[should_panic(expected = "worker 0.0 sent Refusal { flow: 0,")]
+fn so_it_is_if_that_voters_disk_hung_from_the_signal_until_the_kill() {
+    assert_eq!(after_the_last_voter_has_recovered(true).counter(A, "refused_total"), 0);
 }
 
 /// Switch 3 has asked to join, and stands still. Its request is logged only after the flow has timed out, and its first

@@ -503,6 +503,21 @@ fn so_it_is_on_a_borrowed_socket_which_is_then_given_back() {
     assert!(bench.egress.paths[&path(0)].socket.is_none());
 }
 
+// Known issue: journal/bugs/shared-socket-arp.md
+#[test]
+#[should_panic(expected = "the discarded packet was not sent again")]
+fn so_it_is_with_no_socket_left_to_borrow() {
+    let mut bench = Bench::new(&[0]);
+    bench.host.descriptors.set(0);
+    bench.host.lacks_address.set(true);
+    bench.link_packets = 0;
+    bench.run(ms(2000), 1).host.device.take();
+    bench.host.queued.borrow_mut().fill(0);
+    answer_arp(bench.run(ms(10), 1)).run(ms(100), 1).run(ms(5000), 0);
+    assert_eq!(bench.egress.dropped, 0);
+    assert_eq!(bench.arrived, bench.given.len(), "the discarded packet was not sent again");
+}
+
 #[test]
 fn the_departure_of_a_packet_that_the_worker_has_dropped_is_not_taken_for_the_next_ones() {
     let drops: [fn(&mut Bench); 2] = [|bench| bench.egress.end_life(), |bench| _ = bench.run(ms(7000), 0)];

@@ -147,6 +147,15 @@ mod tests {
         assert_eq!(lost(|worker, _| if worker == 1 { 1..101 } else { 0..0 }), Some(Side::Tenants));
     }
 
+    // Known issue: journal/bugs/named-side-many.md
+    #[test]
+    #[should_panic(expected = "mute next hops hide the loss")]
+    fn nor_does_it_matter_how_many_of_them_answer_nobody() {
+        let with_mute = |mute: u16| lost(|worker, _| if worker == 1 { 1..101 } else { 1..1 + mute });
+        assert_eq!(with_mute(60), Some(Side::Tenants));
+        assert_eq!(with_mute(64), Some(Side::Tenants), "mute next hops hide the loss");
+    }
+
     #[test]
     fn a_tenant_that_ignores_one_worker_does_not_put_it_out_of_service() {
         assert_eq!(lost(|worker, _| if worker == 1 { 1..2 } else { 0..0 }), None);

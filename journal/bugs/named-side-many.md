@@ -1,0 +1,28 @@
++++
+status = "open"
+severity = "low"
+breaks = ["D62", "N123"]
+harm = "outage"
+summary = "An instance that has lost all of the named tenants' next hops keeps its flows, if the 64 lowest of them answer no pings."
+when = "The 64 next hops with the lowest addresses answer no instance's pings, and one instance loses its way to all of the named tenants' next hops."
+effect = "That instance is not emptied, and its flows' packets for those tenants are lost."
+remedy = "Let next hops answer pings, or drain the instance."
++++
+
+# named-side-many: 64 mute next hops hide that an instance has lost a whole side
+
+It is what remains of [named-side](named-side.md).
+
+## How it showed
+In an independent test, 64 of a named tenant's next hops answered no pings, and had lower addresses than the one that did. An instance that lost the way to all of them still served after 76 s, beside an idle spare, in both of two runs.
+With 60 mute next hops it was emptied after 34 s.
+
+## Cause
+A worker's report names only the first 64 silent next hops. The leader takes a full list for the loss of the whole side (`names_all` in `detector/sides.rs`), so the sound workers seem to have lost it too.
+
+## Fix
+Commit 9d3d1b0f has one, which was never compiled: a worker whose list is full also names, for each side, the next hop that answers best.
+It is not merged, because that commit and 09de829f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet. That loss has not been traced.
+
+## Tests
+- Expected to fail: `nor_does_it_matter_how_many_of_them_answer_nobody` in `crates/protocol/src/coordinator/detector/sides.rs`
