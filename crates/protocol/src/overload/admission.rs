@@ -73,6 +73,8 @@ pub struct Admission {
     /// When the worker last acknowledged something, and how busy it then was.
     heard_at: Time,
     load: Load,
+    /// How long a stall that acknowledgement ended, if any.
+    stalled_for: Duration,
     /// When it last said that it has no time to spare, or was handed packets that had waited for another.
     busy_at: Time,
     /// When it last began to say that it is overloaded.
@@ -147,6 +149,7 @@ impl Admission {
             held_counted_at: now,
             heard_at: now,
             load: Load::Light,
+            stalled_for: Duration::ZERO,
             busy_at: now,
             overloaded_since: now,
             round_trip_s: 0.0,
@@ -336,9 +339,18 @@ impl Admission {
             Load::Light | Load::Behind => window.saturating_mul(BURST_WINDOWS).min(self.burst),
             Load::Overloaded | Load::Draining => 0,
         };
+        let stalled_for = std::mem::take(&mut self.stalled_for);
         if let Some(Lag { oldest, has_stalled, took_over_at }) = lag {
             self.adjust(now, last, outstanding, oldest);
             self.note_silence(now, last, oldest, has_stalled);
+            // A lone acknowledgement between two long silences may only have been late, so they are one stall.
+            let silence = now - last.max(oldest);
+            if silence >= STALL * 2 {
+                self.stalled_for = (stalled_for + silence).min(now - oldest);
+                if !stalled_for.is_zero() {
+                    self.credit.grace = self.credit.grace.max(grace_for(self.stalled_for));
+                }
+            }
             // A fault's backlog that came with its slots brought no grace if all of it was numbered.
             if took_over_at >= Some(last) && self.credit.grace.is_zero() {
                 self.credit.grace = grace_for(now - oldest);
@@ -350,6 +362,8 @@ impl Admission {
     /// overload would fill it.
     #[inline]
     pub fn note_round_trip(&mut self, took: Duration) {
+        // The worker has run since then.
+        self.stalled_for = self.stalled_for.min(took);
         if self.round_trip_s > 0.0 && self.waiting_bytes == 0 {
             self.round_trip_s = self.round_trip_s.min((2 * took).max(BUDGET).as_secs_f32());
         }
@@ -651,6 +665,32 @@ mod tests {
             admission.waiting_packets() == 0
         };
         assert_eq!([10, 25].map(shed_after_a_rest_of), [true, false]);
+    }
+
+    #[test]
+    fn a_late_ack_does_not_split_a_stall_in_two() {
+        let is_shed = |round_trip: fn(Duration) -> Duration| {
+            let mut admission = Admission::new(Time::ZERO, 3);
+            admission.push(Waiting {
+                arrived_at: Time::ZERO,
+                unread_for: Duration::ZERO,
+                has_left_overload: false,
+                slot: SlotId(0),
+                sender: Sender { source: 0, target: 0 },
+                side: Side::Outside.into(),
+                packet: &[0],
+            });
+            for at in [10, 450, 620, 790].map(Duration::from_millis) {
+                let lag = Lag { oldest: Time::ZERO, has_stalled: true, took_over_at: None };
+                let admit = Admit { window: 60, load: Load::Draining };
+                admission.note_round_trip(round_trip(at));
+                admission.handle_admit(Time::ZERO + at, Some(admit), 500, Some(lag));
+                admission.shed(Time::ZERO + at, 0.0, |_, _| {});
+            }
+            admission.waiting_packets() == 0
+        };
+        assert!(!is_shed(|at| at), "all these acks may be from before the stall");
+        assert!(is_shed(|_| BUDGET), "this worker is alive, and overloaded");
     }
 
     #[test]
