@@ -28,6 +28,7 @@ Each case had its own:
 | The configuration changes just before heirs are named, and one of them hears no coordinator (seed 1000008140001603) | Nobody had reported it yet, so all ranked alike, and that one's slots waited for its cut to heal | Of those that have not reported it, those that have told of a leader's renewal within half a lease come first |
 | The only instance with the configuration is leaving (seed 9417502216) | One that is leaving came last, so the heir was one that hears no coordinator | One that cannot get the configuration comes last |
 | The leader keeps restarting: 7.5 s | It took the lead back, and had to listen for a lease again | While the switches miss a worker, it leaves the first turns to its followers |
+| The only coordinator has restarted, and the log then stands still for 2 s (seed 1900000216, in `every_overloads_queue_is_short`) | The fix above made it wait 0.7 s for followers, though it had long been listening. The heir had no lease yet, so it was given all that a switch had kept, which was that much longer | Only a process that has just started leaves the first turns to others. Such an heir is still given the whole backlog |
 | A switch is cut off from the coordinators, or stops hearing the leader after the fence | Only the table told it | [The heir tells it](late-switch-loss.md) |
 | The switches hear one coordinator of three: 6.3 s | Each of the others led for a lease | The second gives way after 250 ms, which is too soon for the first to come back |
 
