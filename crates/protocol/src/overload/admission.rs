@@ -416,6 +416,8 @@ impl Admission {
             grace.max(grace_for(now - oldest).min(grace + waited))
         };
         // What a backlog has gained is not kept for long, or a later overload could use it.
+        // That of a long fault would take too long to fade, so most of it goes as the link catches up.
+        let grace = grace.min(grace_for(now - oldest) + SURPLUS_LASTS);
         let surplus = grace.saturating_sub(grace_for(now - oldest));
         let faded =
             if self.waiting_bytes == 0 { 1.0 } else { since.div_duration_f32(SURPLUS_LASTS).min(1.0) };
