@@ -22,5 +22,4 @@ An independent test upgraded a tier of 1f2b04bf to 84227839 under traffic, rolle
 ## Leads that have no file yet
 - With payloads that are not DNS, three tests of late answers find ports held for longer. That such answers left TCP with no port is [mended](../bugs/forged-odd-answers.md).
 - `ferry roll --resume` once replaced a lost host with a drained instance, though there was a spare.
-- SIGTERM during 5.6 s without ARP once lost 697 packets, and 530 at 1f2b04bf.
-- A revoked instance that is filled between step 2 of a rotation and the copying of its files is still cut off.
+- SIGTERM during 5.6 s without ARP once lost 697 packets, and 530 at 1f2b04bf. The queue for a next hop keeps packets for only 5 s, with or without SIGTERM.

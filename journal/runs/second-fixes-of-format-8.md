@@ -25,15 +25,10 @@ Three independent tests of the fixes themselves found 21 bugs, of which the fixe
 
 ## Leads that have no file yet
 
-- Two tenants' hairpinned fragments are still joined if their sums and their 16-bit hashes are both equal, which is a wrong answer ([hairpin-fragments-mix](../bugs/hairpin-fragments-mix.md)). No test shows it.
 - Switches that keep stalling can report a sound worker as silent, which stops a move to it ([redrawn-seeds](../decisions/redrawn-seeds.md)). Two quick attempts at a race did not isolate it.
 - A packet may still wait over 250 ms if an overloaded worker's slots move to a destination that has a burst of its own ([moved-overload](../bugs/moved-overload.md)). No test shows it.
-- An upgrade can be finalized over a switch of format 7 that has recovered and has never reached the leader since ([recovered-old-build](../bugs/recovered-old-build.md)).
 - A few packets were overtaken on a shared link of a starved host, in 1f2b04bf too ([neighbour-churn](../bugs/neighbour-churn.md)). The test's veth pair may be the cause, which was not traced.
-- A removed tenant's edge bundles are not checked if they come from an address in `peers` or `speaks_for` that was not its next hop ([other-hop](../bugs/other-hop.md)). That would be a wrong answer. It was found by reading.
 - Rescales with no fault on crowded cores lost 18 and 11 packets in two runs, and none in one run of 7c1b21b0. The changes to shedding may be the cause, or [crowded-rescale](../bugs/crowded-rescale.md).
 - Three freezes of 1.4 s at 60% load shed about 260,000 packets on a busy host, at 7c1b21b0 too.
 - The case of [named-side](../bugs/named-side.md) lost 36 packets after its fix.
-- By reading, a direct `PUT /v1/config` does not search for flows on new backends' ports, and removing any named tenant closes a tenants' side that has no routes.
 - `ferry who` once gave 3 where 7c1b21b0 gave 0, for a tier that had been restored. That was not tried again after [who-neighbour](../bugs/who-neighbour.md) was mended.
-- On starved cores, the search for flows in 4,096 slots can take over 3 s. `a_tenants_vip_with_many_backends_needs_no_force` then fails, as it did in two of six runs.
