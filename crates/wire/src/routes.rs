@@ -27,8 +27,8 @@ pub struct Target {
     pub mac: [u8; 6],
 }
 
-/// What the routes of one group have in common: `via`, `bundled`, `health_check` and `mtu`.
-type Settings = (Vec<SocketAddr>, bool, bool, Option<u16>);
+/// What the routes of one group have in common: `via`, `bundled`, the VNI if they have a health check, and `mtu`.
+type Settings = (Vec<SocketAddr>, bool, Option<u32>, Option<u16>);
 
 #[derive(Clone, Debug, Default)]
 struct Group {
@@ -127,7 +127,7 @@ impl Routes {
 
     fn join_group(&mut self, network: Network, vni: u32, route: Route) -> Target {
         let Route { prefix, mac, gateway, .. } = route;
-        let group = *self.group_numbers.entry(settings(route)).or_insert_with_key(|settings| {
+        let group = *self.group_numbers.entry(settings(vni, route)).or_insert_with_key(|settings| {
             let number = self.free_groups.pop().unwrap_or_else(|| {
                 self.groups.push(Group::default());
                 self.groups.len() as u32 - 1
@@ -143,7 +143,7 @@ impl Routes {
     }
 
     fn remove(&mut self, network: Network, vni: u32, route: Route) {
-        let (prefix, settings) = (route.prefix.trunc(), settings(route));
+        let (prefix, settings) = (route.prefix.trunc(), settings(vni, route));
         if self.by_vni.get(vni, prefix).is_some_and(|target| target.network == network) {
             self.by_vni.set(vni, prefix, None);
         }
@@ -232,7 +232,8 @@ impl Routes {
         let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes, .. })| {
             let (&(network, prefix), &(mac, gateway)) = routes.first_key_value()?;
             let (vni, _) = *self.named.get(&network.named_tenant()?)?;
-            let (via, bundled, health_check, mtu) = settings.clone();
+            let (via, bundled, checked_in, mtu) = settings.clone();
+            let health_check = checked_in.is_some();
             let route = Route { side: Side::Tenants, prefix, via, mac, bundled, gateway, health_check, mtu };
             Some((Target { network, vni, group, mac }, route))
         });
@@ -261,8 +262,8 @@ fn ipv6_macs(named: &Named) -> impl Iterator<Item = (u32, [u8; 6], TenantId)> {
     routes.map(|route| (named.tenant.vni, route.mac, named.id))
 }
 
-fn settings(Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {
-    (via, bundled, health_check, mtu)
+fn settings(vni: u32, Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {
+    (via, bundled, health_check.then_some(vni), mtu)
 }
 
 /// Linux sends from 127.0.0.1 for a program that has not bound its socket, so that stands for any next hop on loopback.

@@ -4,10 +4,11 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::Time;
 use ferry_wire::barrier_ping::BarrierPing;
+use ferry_wire::{Side, Time};
 
 use super::PATHS_PER_HOP;
+use super::health::RouterId;
 use super::path::Path;
 
 /// A next hop is *late* once so many answers in a row have taken longer than a hold can wait. A router whose processor is
@@ -17,6 +18,9 @@ const LATE_AFTER: u8 = 16;
 const LATE_AT_FIRST_AFTER: u8 = 3;
 /// For this long after it has dropped a ping and answered the repeat, a next hop is taken to limit its answers.
 const LIMITS_FOR: Duration = Duration::from_secs(60);
+
+/// The named tenants count as a side of their own, which comes last.
+pub const SIDES: usize = Side::ALL.len() + 1;
 
 pub struct Hop {
     pub via: SocketAddr,
@@ -29,9 +33,16 @@ pub struct Hop {
     pub probed_at: Option<Time>,
     /// When it last fell silent, or answered again.
     pub liveness_changed_at: Time,
+    /// When it last answered, while it had answers to spare.
+    pub answered_freely_at: Option<Time>,
+    /// For each side, and then for the named tenants, whether one of their routes has it.
+    pub sides: [bool; SIDES],
     pub limits_until: Time,
     pub alive_elsewhere_until: Time,
     pub given_up_until: Time,
+    /// When the probes of its further routers last began a round, and those of them that may still lack an answer.
+    pub round_began_at: Time,
+    pub open_checks: Vec<RouterId>,
     /// How many more slow answers in a row make it late.
     slow_answers_left: u8,
 }
@@ -45,9 +56,13 @@ impl Hop {
             are_copies_unanswered: false,
             probed_at: None,
             liveness_changed_at: Time::ZERO,
+            answered_freely_at: None,
+            sides: Default::default(),
             limits_until: Time::ZERO,
             alive_elsewhere_until: Time::ZERO,
             given_up_until: Time::ZERO,
+            round_began_at: Time::ZERO,
+            open_checks: Vec::new(),
             slow_answers_left: LATE_AT_FIRST_AFTER,
         }
     }
@@ -70,12 +85,19 @@ impl Hop {
         may_answer && self.slow_answers_left > 0 && now >= self.given_up_until
     }
 
+    pub fn note_dropped_ping(&mut self, now: Time) {
+        self.limits_until = now + LIMITS_FOR;
+    }
+
     pub fn note_answer(&mut self, now: Time, barrier_ping: &BarrierPing, wait_in_hold: Duration) {
         let round_trip = now - barrier_ping.sent_at;
         self.slow_answers_left =
             if round_trip < wait_in_hold { LATE_AFTER } else { self.slow_answers_left.saturating_sub(1) };
         if round_trip < self.paths[usize::from(barrier_ping.port)].unanswered_for {
-            self.limits_until = now + LIMITS_FOR;
+            self.note_dropped_ping(now);
+        }
+        if !self.paths[0].is_sparing() {
+            self.answered_freely_at = Some(now);
         }
         (self.are_copies_unanswered, self.alive_elsewhere_until) = (false, Time::ZERO);
         self.paths.iter_mut().for_each(|path| path.note_next_hop_answers(now, barrier_ping));

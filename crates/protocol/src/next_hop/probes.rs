@@ -63,7 +63,12 @@ impl Probes {
 
     /// For how long a next hop with no health check, which has answered before, may answer nothing.
     pub fn grace(&self) -> Duration {
-        (TIER_PROBE_GAP * self.workers).min(LONGEST_GRACE)
+        self.gap_if_limited().min(LONGEST_GRACE)
+    }
+
+    /// How far apart this worker's probes must be, at a next hop that has a limit.
+    pub fn gap_if_limited(&self) -> Duration {
+        TIER_PROBE_GAP * self.workers
     }
 
     /// The part of its first period that this worker waits.
@@ -94,7 +99,7 @@ impl NextHops {
             }
             false => even_gap.max(PROBE_GAP),
         };
-        let is_too_soon = |last: Time| now + gap < last + TIER_PROBE_GAP * self.probes.workers;
+        let is_too_soon = |last: Time| now + gap < last + self.probes.gap_if_limited();
         let due = hop_in(0).filter(|hop| !(now < hop.limits_until && hop.probed_at.is_some_and(is_too_soon)));
         if let Some(via) = due.map(|hop| hop.via) {
             self.probe(now, via, false);
@@ -117,6 +122,7 @@ impl NextHops {
             let period = if is_first { PROBE_EVERY.mul_f64(self.probes.phase()) } else { PROBE_EVERY };
             self.probes.checks.insert((now + period, via));
             self.probe(now, via, true);
+            self.health.note_probe(now, via);
         }
         self.probes.checks.first().map_or(Time::NEVER, |&(at, _)| at)
     }

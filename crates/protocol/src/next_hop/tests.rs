@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::log::Move;
-use ferry_wire::message::Order;
+use ferry_wire::message::{Message, News, Order, Report};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::{icmp, ipv4};
 use ferry_wire::table::{Applicant, Member, RoutingTable};
@@ -159,9 +159,7 @@ fn bundles_fit_their_routes_mtu() {
     assert!((1300..=1472).contains(&largest), "{largest}");
 }
 
-// Known issue: journal/bugs/hop-flap.md
 #[test]
-#[should_panic(expected = "flows have left a healthy next hop")]
 fn a_worker_that_is_cut_off_keeps_its_flows_with_their_next_hops() {
     let mut egress = egress(&checked_route(), 1400);
     ping(&mut egress, 0..2, |_, _| true);
@@ -173,17 +171,117 @@ fn a_worker_that_is_cut_off_keeps_its_flows_with_their_next_hops() {
 }
 
 /// Two networks have a router each behind the same next hops, and that of one is dead at the first.
-// Known issue: journal/bugs/shared-check.md
-#[test]
-#[should_panic(expected = "another network's router decides")]
-fn each_network_goes_by_its_own_routers_answers() {
-    let routes = format!("{}\n{}", checked_route().replace("outside", "backends"), checked_route());
-    let outside = config(&routes).edge.vni(Side::Outside);
-    let avoids_the_first = [false, true].map(|is_outside_dead| {
-        let mut egress = egress(&routes, 1400);
+/// Returns the result if that is the backends' router, and if it is the outside's.
+fn outside_avoids_the_first_next_hop(routes: &str) -> [bool; 2] {
+    let outside = config(routes).edge.vni(Side::Outside);
+    [false, true].map(|is_outside_dead| {
+        let mut egress = egress(routes, 1400);
         let is_outside = |datagram: &[u8]| edge::packets(datagram).next().unwrap().unwrap().0 == outside;
         ping(&mut egress, 0..3, |via, datagram| via != hop(1) || is_outside(datagram) != is_outside_dead);
         datagrams(&mut egress, &[]).iter().all(|&(via, _)| via != hop(1))
+    })
+}
+
+#[test]
+fn each_network_goes_by_its_own_routers_answers() {
+    let (backends, outside) = (checked_route().replace("outside", "backends"), checked_route());
+    for routes in [format!("{backends}\n{outside}"), format!("{outside}\n{backends}")] {
+        assert_eq!(
+            outside_avoids_the_first_next_hop(&routes),
+            [false, true],
+            "another network's router decides"
+        );
+    }
+}
+
+/// The outside's route is the second to check its next hops. Also returns whether a datagram is in its VNI.
+fn with_shared_next_hops() -> (Egress, impl Fn(&[u8]) -> bool) {
+    let routes = format!("{}\n{}", checked_route().replace("outside", "backends"), checked_route());
+    let outside = config(&routes).edge.vni(Side::Outside);
+    (egress(&routes, 1400), move |datagram: &[u8]| {
+        edge::packets(datagram).next().unwrap().unwrap().0 == outside
+    })
+}
+
+fn uses(egress: &mut Egress, next_hop: SocketAddr) -> bool {
+    datagrams(egress, &[]).iter().any(|&(via, _)| via == next_hop)
+}
+
+#[test]
+fn no_cut_changes_a_flows_next_hop_whenever_it_begins_and_ends() {
+    for (from, lasts) in [1990, 2003, 2008, 2500]
+        .into_iter()
+        .flat_map(|from| [300, 430, 445, 470, 520, 1010, 1460].map(|it| (from, it)))
+    {
+        let (mut egress, _) = with_shared_next_hops();
+        ping(&mut egress, 0..1, |_, _| true);
+        let before = datagrams(&mut egress, &[]);
+        for ms in 1000..5500 {
+            ping_at(&mut egress, at(ms * 1000), |_, _| !(from..from + lasts).contains(&ms));
+            assert!(
+                ms % 4 > 0 || datagrams(&mut egress, &[]) == before,
+                "at {ms}, cut for {lasts} from {from}"
+            );
+        }
+    }
+}
+
+#[test]
+fn flows_leave_a_dead_router_or_a_dead_next_hop_in_time_and_return() {
+    for (dies_at, is_all_dead) in [2001, 2020, 2990].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut egress, is_outside) = with_shared_next_hops();
+        for ms in 0..dies_at + 1500 {
+            let is_dead = |it: &[u8]| ms >= dies_at && (is_all_dead || is_outside(it));
+            ping_at(&mut egress, at(ms * 1000), |via, it| via != hop(1) || !is_dead(it));
+        }
+        assert!(!uses(&mut egress, hop(1)), "{dies_at}, {is_all_dead}");
+        ping(&mut egress, 5..6, |_, _| true);
+        assert!(uses(&mut egress, hop(1)));
+    }
+}
+
+#[test]
+fn the_death_of_another_networks_router_moves_no_flow_even_for_a_moment() {
+    let (mut egress, is_outside) = with_shared_next_hops();
+    for ms in 0..5000 {
+        ping_at(&mut egress, at(ms * 1000), |via, it| ms < 1500 || via != hop(1) || is_outside(it));
+        assert!(uses(&mut egress, hop(1)), "at {ms}");
+    }
+}
+
+#[test]
+fn a_network_whose_routers_never_answer_still_leaves_a_dead_next_hop() {
+    let (mut egress, is_outside) = with_shared_next_hops();
+    ping(&mut egress, 0..2, |_, it| !is_outside(it));
+    assert!(uses(&mut egress, hop(1)));
+    ping(&mut egress, 2..4, |via, it| via != hop(1) && !is_outside(it));
+    assert!(!uses(&mut egress, hop(1)));
+}
+
+#[test]
+fn a_next_hop_that_has_died_during_a_cut_is_left_after_it() {
+    let mut egress = egress(&checked_route(), 1400);
+    for ms in 0..6600 {
+        ping_at(&mut egress, at(ms * 1000), |via, _| ms < 2000 || ms >= 5100 && via != hop(1));
+    }
+    assert!(!uses(&mut egress, hop(1)));
+}
+
+#[test]
+fn a_report_that_is_full_of_silent_next_hops_names_one_that_answers() {
+    let route = |number| {
+        ROUTE
+            .replace("0.0.0.0/0", &format!("198.51.100.{number}/32"))
+            .replace("127.0.0.1:4789", &hop(number).to_string())
+    };
+    let mut egress = egress(&(1..=70).map(route).collect::<Vec<_>>().join("\n"), 1400);
+    ping(&mut egress, 0..3, |via, _| via == hop(69));
+    let (mut membership, mut out) = (membership(), Outbox::default());
+    egress.flush(at(4_000_000), Duration::ZERO, ME, &mut membership, &mut out, &mut 0);
+    membership.poll(at(4_000_000), &mut out);
+    let named = out.messages.into_iter().find_map(|(.., message)| match message {
+        Message::Report(_, Report::Member(_, News::NextHops { answering, .. })) => Some(answering),
+        _ => None,
     });
-    assert_eq!(avoids_the_first, [false, true], "another network's router decides");
+    assert_eq!(named, Some(vec![(hop(69), true)]));
 }

@@ -213,7 +213,7 @@ impl Fleet<'_> {
             let is_cool = !instance.workers.iter().any(|worker| heated.contains(worker));
             let (is_spare, is_ignored) = (instance.slots == 0, !instance.ignored_by.is_empty());
             let faults = (is_ignored, is_spare && instance.unreached, instance.backed_off, instance.cordoned);
-            let is_degraded = is_spare && instance.lacks_redundancy;
+            let is_degraded = [instance.may_be_ignored, instance.lacks_redundancy].map(|it| is_spare && it);
             (*goal != Goal::Fill(id), is_spare, faults, is_degraded, is_cool, Reverse(instance.slots))
         });
         ranked.into_iter().map(|(_, instance)| instance).collect()
