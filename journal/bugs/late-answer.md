@@ -105,9 +105,10 @@ Mended by the retries:
 - `a_call_adds_nothing_to_the_wait_for_a_next_hop_that_rations_its_echoes` in `crates/sim/tests/races/next_hops.rs`. See [what was tried](unanswered-release.md#fix).
 - `nor_does_one_that_has_just_fallen_mute` in `crates/sim/tests/races/next_hops.rs`.
 
+A source whose stall would take a packet over 50 ms aborts the hold, once for each slot: see `nor_does_one_of_nearly_the_whole_hold` in `crates/sim/tests/races/next_hops.rs`.
+
 Expected to fail:
 - `a_move_behind_far_switches_adds_no_more_than_50_ms` in `crates/sim/tests/races/next_hops.rs`.
-- `nor_does_one_of_nearly_the_whole_hold` in `crates/sim/tests/races/next_hops.rs`. The fix of [late-agreement](late-agreement.md#cost) brought it.
 - `a_rationing_next_hop_whose_last_answer_is_old_is_not_taken_for_silent` in `crates/sim/tests/races/next_hops.rs`. It fails with copies turned off too, though they make it likelier (reasoned).
 
 The seeds no longer excuse the wait. Only a race that sets up a late next hop may ask for that. `router` of `tools/promises` judges every packet on real processes.
@@ -128,7 +129,7 @@ A second reader agreed, and took away the checker's spare 0.1 s, which no seed n
 - A next hop that always answers after more than 30 ms has its moved packets wait for the answer, and for up to 530 ms if none comes. Switches that are far from the instances do the same. The operation warns of it.
   A source learns that a path has drained no sooner than one round trip after its last packet, so no design that rests on answers can keep both promises here.
 - So it is with a next hop that a source has given up after 8 s of retries, or with an unanswered move from a source that is overloaded. The wait can then be 6 s, and there is no warning beforehand.
-- If a source stands still for 20 to 30 ms as the pause begins, packets for a silent next hop wait up to 60 ms.
+- If a source stands still for 20 to 30 ms as the pause begins, in two tries at one slot, packets for a silent next hop wait up to 60 ms.
 - A move can use up a ration of under a dozen echoes a second, and that next hop can then be taken for silent. A route with `health_check` leaves it, which can reorder its flows.
 
 ## Review

@@ -14,8 +14,7 @@ remedy = "Let next hops answer pings promptly."
 Part of it is mended. 
 
 ## Why it is still a bug
-All three marked races silence their next hop, to make the hold long. But one that answers in just under 30 ms, or that drops one hold's pings, gives as long a hold, and meets all that Ferry asks of it.
-And a rule that makes all three races pass [has been tried](#fix).
+A hold is aborted for a surge only once for each slot, and never by an overloaded source. So a second surge in the next try still takes packets over 50 ms. No marked test shows that yet.
 
 ## How it showed
 In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.
@@ -35,14 +34,14 @@ The first is mended unless a packet costs over 78 µs. During a hold, a turn tak
 A source that resumed served 64 held packets of one switch before any of the next, so the last switch's oldest packet could take 56 ms. They now take short turns.
 See `a_source_that_resumes_serves_the_held_packets_of_all_switches_in_turn` in `crates/sim/tests/races/overload/hand_overs.rs`.
 
-For the second, it was tried to have a source abort a hold, once for each slot, as soon as its age and the most by which its gathered work had outrun that came to 10 ms more than `hold_deadline`. All three races below then passed.
-But it aborts a move just when the load calls for it: `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on` failed, since an overloaded source's slot moved too late. To spare a source that is saturated was not tried, and no seeds were run.
+For the second, a source aborts a hold, once for each slot, when its age and the most by which its gathered work has outrun that come to 5 ms more than `hold_deadline`.
+An overloaded source does not: an earlier try that let it failed `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on`.
 
 ## Cost
 One comparison for each packet, not measured. At the shipped program's cost of a packet, 5 ms is over 10,000 of them, so the limit is not reached.
 
 ## Tests
-In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms`, which is expected to fail, for the second.
+In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms` for the second.
 So are `one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms`, in which a burst stands for what a source is sent as another move's destination, and
 `a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms`. That one used to rely on random traffic to make both holds long: a slot that has sent nothing since its offer is released in 0.1 ms.
 It now sends a packet in each slot, and checks that both holds outlast the step.

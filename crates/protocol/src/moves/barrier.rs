@@ -130,6 +130,12 @@ impl Barrier {
         }
     }
 
+    /// Until when the slots' packets will wait for the hold's pings, if those have left and get no answer.
+    pub fn waits_until(&self, party: &Party) -> Option<Time> {
+        Some(self.in_flight.clear_at(party.next_hops, wait_in_hold(party.membership)))
+            .filter(|&at| at < Time::NEVER)
+    }
+
     fn worth_a_retry(&self, party: &Party) -> impl Iterator<Item = Pending> {
         let (now, hops) = (party.now, &*party.next_hops);
         let unanswered = self.in_flight.unanswered(hops).chain(self.earlier.unanswered(hops));

@@ -24,6 +24,13 @@ const MAX_CATCH_UPS: u8 = 3;
 const LONGEST_CATCH_UP: Duration = Duration::from_millis(100);
 /// A [rescue](super::rescue) makes up to so many more passes before it asks for the grant. Other moves wait meanwhile.
 const MAX_RESCUE_PASSES: u8 = 16;
+/// The longest that a move may delay a packet.
+const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+/// A hold and the backlog that it has gathered may together take this much longer than `hold_deadline`. The rest of the pause is
+/// for a late turn, and for the destination's other work.
+const TIME_FOR_BACKLOG: Duration = Duration::from_millis(5);
+/// Most holds end sooner than this by themselves, and an abort would not shorten their backlog.
+const USUAL_HOLD: Duration = Duration::from_millis(5);
 
 pub struct Sending {
     pub of: Move,
@@ -33,6 +40,9 @@ pub struct Sending {
     pub held_since: Option<Time>,
     /// How many changes there were when it was time for the hold.
     pub left_for_hold: usize,
+    /// The most by which the work of the held packets has exceeded the age of the hold. Whenever the hold ends, some packet
+    /// will have waited that much longer than the hold has lasted.
+    backlog: Duration,
     rescue_passes: u8,
     /// How many passes over the slots have begun since the grant.
     catch_ups: u8,
@@ -93,6 +103,7 @@ impl Sending {
             barrier: Barrier::new(party, &of),
             held_since: None,
             left_for_hold: 0,
+            backlog: Duration::ZERO,
             rescue_passes: 0,
             catch_ups: 0,
             catch_up_until: Time::NEVER,
@@ -223,11 +234,44 @@ impl Sending {
             Stage::HandedOver { flows } => {
                 return match self.barrier.before_release(party, &self.of, retries, deadline)? {
                     Verdict::Proceed => Err(End::Release { flows }),
-                    Verdict::WaitUntil(at) => Ok(at),
+                    Verdict::WaitUntil(at) => Ok(at.min(self.keep_pause_short(party, retries)?)),
                 };
             }
         }
-        Ok(self.deadline(party))
+        Ok(self.deadline(party).min(self.keep_pause_short(party, retries)?))
+    }
+
+    pub fn measure_backlog(&mut self, party: &Party) {
+        let Some(since) = self.held_since else { return };
+        let slots = self.of.slots.iter().filter_map(|&slot| party.slots.get(slot));
+        let work_s = slots.map(|owned| owned.waiting.len()).sum::<usize>() as f32 * party.packet_cost_s;
+        let work = Duration::try_from_secs_f32(work_s).unwrap_or_default();
+        self.backlog = self.backlog.max(work.saturating_sub(party.now - since));
+    }
+
+    /// Aborts a hold that is about to delay a packet for too long, and otherwise says when to look again. A surge or a stall
+    /// is unlikely to meet the next try too. If it does, the slots must move all the same, as must those of an overloaded source.
+    fn keep_pause_short(&mut self, party: &mut Party, retries: &Retries) -> Result<Time, Abort> {
+        let Some(since) = self.held_since else { return Ok(Time::NEVER) };
+        let mut slots = self.of.slots.iter().filter_map(|&slot| party.slots.get(slot));
+        if party.is_urgent || retries.is_overloaded(party.now) || slots.any(|owned| owned.has_overflowed) {
+            return Ok(Time::NEVER);
+        }
+        let hold = self.deadline(party) - since;
+        let abort_at = match self.backlog > TIME_FOR_BACKLOG {
+            true => since + (hold + TIME_FOR_BACKLOG).saturating_sub(self.backlog).max(USUAL_HOLD),
+            false => Time::NEVER,
+        };
+        // The pings of a source that has stalled leave late. Most are answered at once, so that is judged only at the deadline.
+        let are_pings_too_late =
+            party.now >= since + hold && self.barrier.waits_until(party) >= Some(since + LONGEST_PAUSE);
+        if party.now < abort_at && !are_pings_too_late {
+            return Ok(if party.now < since + hold { abort_at.min(since + hold) } else { abort_at });
+        }
+        for &slot in &self.of.slots {
+            party.slots.get_mut(slot).into_iter().for_each(|owned| owned.has_overflowed = true);
+        }
+        Err(Abort::Deadline)
     }
 
     /// How much longer a pass before the grant will take at the pace so far. None unless one is under way.

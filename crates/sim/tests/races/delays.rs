@@ -338,9 +338,7 @@ fn a_burst_for_another_slot_does_not_prolong_a_hold() {
 }
 
 /// All that the hold gathers reaches the destination at once, and is more than it can work off in the rest of the pause.
-// Known issue: journal/bugs/long-turn.md
 #[test]
-#[should_panic(expected = "a step in a hold: BoundedPause")]
 fn a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms() {
     let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(2) });
     let [flow, _] = begin_a_long_hold(&mut script);
@@ -385,9 +383,7 @@ fn so_does_a_longer_one_towards_a_silent_next_hop() {
 
 /// Just before its deadline the source gets 64 packets at once, as when it is also a destination and is sent what was
 /// held for it. A turn may always take that many. Without them the hold just fits.
-// Known issue: journal/bugs/long-turn.md
 #[test]
-#[should_panic(expected = "a late release delayed a packet")]
 fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms() {
     // The burst must come in the last moments of the hold.
     // On a ring the held packets may have used up the window by then. So it is also tried with rings too small to open.
@@ -406,9 +402,7 @@ fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms(
 }
 
 /// Both slots were quiet when they were installed, so the leader granted both moves. Either step alone would fit.
-// Known issue: journal/bugs/long-turn.md
 #[test]
-#[should_panic(expected = "two holds for one destination delayed a packet")]
 fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
     let [one, both] = [1, 2].map(|stepping| {
         let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(6) });
