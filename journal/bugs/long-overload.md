@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D41"]
-harm = "outage"
-summary = "Under a long overload over UDP packets have taken up to 51 s; the test's runner may be to blame."
-when = "Two dozen switches on UDP offer twice the workers' capacity for several seconds, with two million flows, on one machine."
-effect = "Packets take 18 to 51 s."
-remedy = "Keep headroom, and scale before the tier is overloaded."
+status = "mended"
 +++
 
 # long-overload: several seconds of overload delay packets by most of a minute
@@ -16,10 +9,16 @@ In an independent test at 1f2b04bf, with some two dozen switches on UDP, two mil
 In four runs of four packets took 18 to 51 s, and `ferry-lab` called the run invalid. 8a53ebb8 kept the waits under 300 ms.
 
 ## Cause
-Not known. The runner's own traffic threads were saturated, so the fault may be the runner's and not the tier's. The regression over UDP in [full-rate](full-rate.md) may be related.
+The fault was the runner's. It keeps each flow's outstanding packets in a line, and for each packet that was shed it searched that line from its end. A heavy flow has thousands of packets outstanding, and most of them are shed.
+Once a traffic thread fell behind, the lines grew longer, and it never caught up. The delays were the time that packets waited for the runner.
 
 ## Fix
-None has been tried.
+The runner remembers which packet follows which in a flow that has had one shed, so it goes over each only once.
+
+With 24 switches on UDP, one worker at twice its capacity and `flow_zipf = 1.1`, the run used to be invalid, with delays of 28 s and the runner 5 s late. Now the runner was 22 ms late, and the longest delay was 253 ms, on six shared cores. The run with two million flows on a whole machine has not been repeated.
+
+## Cost
+One entry in a hash table for each outstanding packet of such a flow.
 
 ## Tests
-No quick test shows it: it has needed a full machine. That test's scenario is not in this tree. The nearest is `ferry-lab run scenarios/rescue.toml --fabric udp`, with `switches = 24` and `flows = 2_000_000` in a copy of the file. That has not been run.
+`a_heavy_flows_shed_packets_leave_its_line_quickly_and_the_line_stays_whole` in `crates/lab/src/check/ledger.rs`.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use ferry_wire::{SwitchId, Time};
+use foldhash::HashMap;
 
 use super::{Direction, Flags, FlowId, Segment, resident};
 
@@ -87,6 +88,9 @@ pub struct Ledger {
     forgotten_below: u64,
     awaited_recent: usize,
     awaited_overdue: usize,
+    /// Which packet comes after which, in the flows that have had one shed. To search a heavy flow's line for each would
+    /// slow the runner, and a slow runner has longer lines.
+    followers: HashMap<u32, u32>,
 }
 
 impl Ledger {
@@ -103,6 +107,7 @@ impl Ledger {
             forgotten_below: 0,
             awaited_recent: 0,
             awaited_overdue: 0,
+            followers: HashMap::default(),
         }
     }
 
@@ -184,17 +189,29 @@ impl Ledger {
     /// Otherwise a later one could overtake an earlier one unseen.
     pub fn strike_out(&mut self, serial: u32, last: &mut u32) {
         let Ok(Entry { previous, .. }) = self.settle(serial) else { return };
-        let mut later = *last;
-        if later == serial {
-            *last = previous;
+        if *last == serial {
+            return *last = previous;
         }
-        while let Ok(entry) = self.get(later)
-            && entry.previous != later
+        if self.followers.len() > 2 * (self.awaited_recent + self.awaited_overdue) {
+            self.followers.clear();
+        }
+        self.note_followers(*last);
+        if let Some(follower) = self.followers.remove(&serial)
+            && let Ok(entry) = self.get(follower)
+            && entry.previous == serial
         {
-            later = entry.previous;
-            if later == serial {
-                entry.previous = previous;
-            }
+            entry.previous = previous;
+            self.note_followers(follower);
+        }
+    }
+
+    /// Goes back along a flow's line, as far as the part that has been noted before.
+    fn note_followers(&mut self, mut later: u32) {
+        while let Some(&Entry { previous, .. }) = self.peek(later)
+            && previous != later
+            && self.followers.insert(previous, later) != Some(later)
+        {
+            later = previous;
         }
     }
 
@@ -423,6 +440,21 @@ mod tests {
         }
         assert!((0..5).all(|round| ledger.settle(round << 20).is_ok_and(|it| it.flow == FlowId(round))));
         assert_eq!(ledger.settle(1).err(), Some(Absent::Settled));
+    }
+
+    /// A search of the line for each would take 40 billion steps.
+    #[test]
+    fn a_heavy_flows_shed_packets_leave_its_line_quickly_and_the_line_stays_whole() {
+        let (mut ledger, mut last, began) = (Ledger::new(10.0), 299_999, std::time::Instant::now());
+        (0..=last)
+            .for_each(|serial: u32| ledger.push(Entry { previous: serial.saturating_sub(1), ..awaited(7) }));
+        for serial in (0..=last).filter(|it| it % 10 != 0) {
+            ledger.strike_out(serial, &mut last);
+            assert!(began.elapsed() < Duration::from_secs(20), "only {serial} have left");
+        }
+        let newest = ledger.settle(last).unwrap();
+        ledger.overtake(&newest);
+        assert!((0..last).step_by(10).all(|serial| ledger.peek(serial).unwrap().fate.is_overtaken()));
     }
 
     #[test]
