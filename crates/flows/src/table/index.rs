@@ -55,9 +55,10 @@ impl Index {
         Self::with_buckets(1)
     }
 
-    /// With an eighth to spare.
-    pub fn for_entries(entries: usize) -> Self {
-        Self::with_buckets((entries + entries / 8) / COMFORTABLE_ENTRIES + 1)
+    /// With one to three eighths to spare, by a random `draw`. See [`Self::larger`].
+    pub fn for_entries(entries: usize, draw: u64) -> Self {
+        let spare = entries / 8 + scale(draw, entries as u64 / 4) as usize;
+        Self::with_buckets((entries + spare) / COMFORTABLE_ENTRIES + 1)
     }
 
     fn with_buckets(least: usize) -> Self {
@@ -73,9 +74,11 @@ impl Index {
         self.entries >= self.buckets.len() * COMFORTABLE_ENTRIES
     }
 
-    /// An empty index, half as large again.
-    pub fn larger(&self) -> Self {
-        Self::with_buckets(self.buckets.len() * 3 / 2 + 1)
+    /// An empty index, larger by a quarter to three quarters, by a random `draw`. All slots fill alike. If their indexes
+    /// had the same sizes, they would all grow at the same moment, and that could overload their worker.
+    pub fn larger(&self, draw: u64) -> Self {
+        let buckets = self.buckets.len();
+        Self::with_buckets(buckets + buckets / 4 + scale(draw, buckets as u64 / 2) as usize + 1)
     }
 
     #[inline]

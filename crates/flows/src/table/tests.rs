@@ -1,0 +1,33 @@
+use std::net::SocketAddrV4;
+
+use siphasher::sip::SipHasher13;
+
+use super::*;
+use crate::record::{Kind, Tuple};
+
+/// Of 64 slots that fill alike from 20,000 flows to 40,000, the most whose indexes or records grow while they gain 500 flows.
+fn most_growing_together(has_moved: bool) -> u32 {
+    let end = |address: u32| SocketAddrV4::new(address.into(), 1024);
+    let mut growing = [0; 80];
+    for slot in 0..64 {
+        let mut table = FlowTable::new(Hasher::new(&SipHasher13::new()));
+        if has_moved {
+            table.reserve(20_000 + slot, 20_000 + slot);
+        }
+        for count in 0..40_000 {
+            let (n, was_growing) = (slot << 16 | count, table.growth.is_some());
+            let flow = Flow::new(Kind::NatUdp, Tuple { source: end(n), destination: end(0) }, end(!n));
+            let room = table.records.capacity();
+            table.insert(&Record::new(flow, Default::default()));
+            growing[count as usize / 500] +=
+                u32::from(table.growth.is_some() && !was_growing || table.records.capacity() > room);
+        }
+    }
+    growing.into_iter().skip(40).max().unwrap()
+}
+
+#[test]
+fn slots_that_fill_alike_do_not_grow_together() {
+    let most = [false, true].map(most_growing_together);
+    assert!(most.iter().all(|it| (1..=24).contains(it)), "{most:?}");
+}
