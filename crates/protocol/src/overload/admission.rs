@@ -37,6 +37,8 @@ const FIRST_DEADLINE_FALLS_BY: u32 = 16;
 /// The shares of a link's store from which the heaviest senders' deadlines are short, and from which all are.
 const SHORT_OF_MEMORY_FROM: f32 = 0.5;
 const ALL_SHORT_FROM: f32 = 0.75;
+/// For the source of a move, all deadlines are short once it has been draining for this long.
+const ALL_SHORT_AFTER: Duration = Duration::from_millis(200);
 /// Packets are shed only this soon after an acknowledgement. Any later, the worker that sent it may have died.
 const SHED_WITHIN: Duration = Duration::from_millis(15);
 /// A worker that has said for this long that it has time to spare has rested, and not only missed a turn.
@@ -75,8 +77,9 @@ pub struct Admission {
     load: Load,
     /// When it last said that it has no time to spare, or was handed packets that had waited for another.
     busy_at: Time,
-    /// When it last began to say that it is overloaded.
+    /// When it last began to say that it is overloaded, and that it is draining.
     overloaded_since: Time,
+    draining_since: Time,
     /// If this is longer than the [`BUDGET`], the window is stretched to cover it. It grows while packets wait for a worker that is idle, as they
     /// do for one that is far away, and shrinks otherwise.
     round_trip_s: f32,
@@ -149,6 +152,7 @@ impl Admission {
             load: Load::Light,
             busy_at: now,
             overloaded_since: now,
+            draining_since: now,
             round_trip_s: 0.0,
             credit: Credit::default(),
             backlog: None,
@@ -284,15 +288,23 @@ impl Admission {
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
         // Grace serves the same purpose, so the two do not add up.
         let least = least.saturating_sub(self.credit.grace);
-        let deadline_of = |rank: &Rank| match deadline(rank, least, is_draining) {
-            usual if is_short_of_memory => deadline_in_shortage(rank, usual, store_used),
-            usual => usual,
+        let urgency = [
+            is_short_of_memory
+                .then(|| (store_used - SHORT_OF_MEMORY_FROM) / (ALL_SHORT_FROM - SHORT_OF_MEMORY_FROM)),
+            is_draining.then(|| (now - self.draining_since).div_duration_f32(ALL_SHORT_AFTER)),
+        ];
+        let urgency = urgency.into_iter().flatten().reduce(f32::max);
+        let usual_least = least;
+        let least = if is_short_of_memory { Duration::ZERO } else { least };
+        let deadline_of = |rank: &Rank| {
+            let usual = deadline(rank, usual_least, false);
+            urgency.map_or(usual, |urgency| shorten(rank, usual, deadline(rank, least, true), urgency))
         };
         while let Some(it) = backlog.queue.front()
             && let age = now - it.arrived_at
             && age >= it.unread_for + SHORTEST_DEADLINE
             && self.credit.has_met_overload(&it)
-            && age >= self.credit.grace + if is_short_of_memory { Duration::ZERO } else { least }
+            && age >= self.credit.grace + least
             && let Some(rank) = backlog.queue.rank_of_front()
             && let Some(it) = backlog.queue.front()
         {
@@ -321,6 +333,9 @@ impl Admission {
         let last = std::mem::replace(&mut self.heard_at, now);
         if self.load < Load::Overloaded && load >= Load::Overloaded {
             self.overloaded_since = now;
+        }
+        if self.load < Load::Draining {
+            self.draining_since = now;
         }
         (self.window, self.load) = (window, load);
         if self.is_behind() {
@@ -513,12 +528,11 @@ fn deadline(rank: &Rank, least: Duration, is_short: bool) -> Duration {
     }
 }
 
-/// The heaviest senders get the shortest deadline at once. As a rule that frees enough, so the others lose their `usual`
-/// one only as the store fills further. If all fell together, the front of the queue would be shed whoever had sent it.
-fn deadline_in_shortage(rank: &Rank, usual: Duration, store_used: f32) -> Duration {
-    let short = deadline(rank, Duration::ZERO, true);
-    let room = ((ALL_SHORT_FROM - store_used) / (ALL_SHORT_FROM - SHORT_OF_MEMORY_FROM)).clamp(0.0, 1.0);
-    short + usual.saturating_sub(short).mul_f32(room * (2.0 * rank.heavier).min(1.0))
+/// The heaviest senders get the `short` deadline at once. As a rule that is enough, so the others lose their `usual` one
+/// only as the `urgency` rises from 0 to 1. If all fell together, the front of the queue would be shed whoever had sent it.
+fn shorten(rank: &Rank, usual: Duration, short: Duration, urgency: f32) -> Duration {
+    let kept = (1.0 - urgency).clamp(0.0, 1.0) * (2.0 * rank.heavier).min(1.0);
+    short + usual.saturating_sub(short).mul_f32(kept)
 }
 
 /// A fifth more than the time that was lost, less the part that any deadline allows for.
@@ -579,6 +593,37 @@ mod tests {
     #[test]
     fn but_none_passes_after_its_own_deadline() {
         assert_eq!(spared_and_shed(Duration::from_millis(290), Duration::ZERO), (0, [4950, 50]));
+    }
+
+    /// All have waited 90 ms when the worker begins to drain. The window stays full.
+    #[test]
+    fn a_source_that_begins_to_drain_shortens_light_senders_deadlines_gradually() {
+        let (mut admission, at) =
+            (Admission::new(Time::ZERO, 3), |ms| Time::ZERO + Duration::from_millis(ms));
+        let mut shed = [0, 0];
+        for ms in (0..=2100).step_by(10) {
+            for n in (0..500).filter(|_| ms == 2000) {
+                let is_light = n % 100 == 0;
+                admission.push(Waiting {
+                    arrived_at: at(ms),
+                    unread_for: Duration::ZERO,
+                    has_left_overload: false,
+                    slot: SlotId(0),
+                    sender: Sender { source: is_light.into(), target: 0 },
+                    side: Side::Outside.into(),
+                    packet: &[is_light.into()],
+                });
+            }
+            let load = if ms < 2090 { Load::Overloaded } else { Load::Draining };
+            let lag = Lag { oldest: at(2000), has_stalled: false, took_over_at: None };
+            admission.handle_admit(at(ms), Some(Admit { window: 60, load }), 500, Some(lag));
+            admission.shed(at(ms), 0.0, |packet, _| shed[usize::from(packet[0])] += 1);
+        }
+        assert_eq!(shed[1], 0);
+        let backlog = admission.lend();
+        admission.pop(backlog);
+        admission.shed(at(2100), 0.0, |packet, _| shed[usize::from(packet[0])] += 1);
+        assert_eq!(shed, [99, 0], "the flood behind the first light packet is shed");
     }
 
     #[test]
