@@ -2,6 +2,18 @@
 
 These are the fixes since 630ac0a2.
 
+## Cost
+1f2b04bf and 61b7e246 ran in turn, by [the method of the first fixes](first-fixes-of-format-8.md#cost). The demo's scenario and `eighth` passed every time, the latter at 3.25 Mpps.
+
+| `eighth`, three runs each | 1f2b04bf | 61b7e246 |
+| --- | --- | --- |
+| ns a packet in an instance | 604, 563, 619 | 603, 607, 619 |
+| ns a packet in a switch | 302, 284, 314 | 293, 290, 286 |
+| bytes a flow | 175, 189, 181 | 201, 195, 196 |
+| longest delay of a moved flow, ms | 4, 4, 4 | 3, 3, 4 |
+
+A packet's cost is within the old build's range. A flow takes 8% more memory by the medians. Which fix costs that was not measured.
+
 ## What was checked
 Three independent tests of 630ac0a2 found 21 bugs: seven in the core, seven in clients' traffic and seven in the operator's tools.
 One of them recorded 8.5 million packets through about 6,500 moves and 965 faults. None was doubled, misdelivered or reordered within a switch.
@@ -35,3 +47,4 @@ Two scenarios still run at real-time priority.
 - On shared cores, `router:prompt` once took 87 ms against its 50, and `router:late` took 101 and 117 ms against its 100.
 - Seed 1900000310 met [late-answer](../bugs/late-answer.md) at 5a5c2901. It passes again, but nothing has mended its cause.
 - A switch never deletes its `former-table`.
+- A successor that has no lease yet is given a dead owner's whole backlog, and fresh packets wait behind it ([late-heirs](../bugs/late-heirs.md)). No test shows it.
