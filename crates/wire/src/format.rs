@@ -15,14 +15,17 @@ use utoipa::ToSchema;
 use crate::{Config, ConfigError, ENCODING};
 
 /// The newest format that this build speaks. Raise it with the first addition after a release.
-pub const VERSION: u8 = 8 + cfg!(feature = "next-format") as u8;
+pub const VERSION: u8 = FORMAT_9 + cfg!(feature = "next-format") as u8;
+
+/// What came with this format is used only while `table.format` is at least this.
+pub const FORMAT_9: u8 = 9;
 
 /// The first format with tagged fields. No build speaks an earlier one together with a later one.
 pub const FIRST_TAGGED: u8 = ENCODING;
 
 /// The formats that this build speaks.
 pub const FORMATS: Formats =
-    Formats { oldest: if VERSION > FIRST_TAGGED { VERSION - 1 } else { VERSION }, newest: VERSION };
+    Formats { oldest: if VERSION > FORMAT_9 { VERSION - 1 } else { FIRST_TAGGED }, newest: VERSION };
 
 /// The formats that a build speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -111,7 +114,7 @@ impl Config {
         // Each key since the first tagged format, with the format that brought it, and whether it is set.
         let keys: &[(&str, u8, bool)] = &[
             #[cfg(feature = "next-format")]
-            ("limits.rehearsal", 9, !is_default(&self.limits.rehearsal)),
+            ("limits.rehearsal", 10, !is_default(&self.limits.rehearsal)),
         ];
         match keys.iter().find(|&&(_, since, is_set)| is_set && since > active) {
             Some(&(key, since, _)) => Err(ConfigError::new(
