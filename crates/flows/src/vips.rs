@@ -1,10 +1,9 @@
 //! The VIPs, in the shape that a new connection needs them.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
 
-use ferry_wire::config::{Affinity, Backend, BackendId, BackendState, Vip, VipId, VipProtocol};
+use ferry_wire::config::{Affinity, Backend, BackendId, BackendState, KeptRanks, Vip, VipId, VipProtocol};
 use ferry_wire::{Config, Network, SlotId};
 use foldhash::{HashMap, HashSet};
 
@@ -43,10 +42,12 @@ pub struct Service {
 }
 
 impl Vips {
-    pub fn new(config: &Config, hasher: &Hasher) -> Self {
+    pub fn new(config: &Config, ranks: &KeptRanks, hasher: &Hasher) -> Self {
         let services = config.vips.iter().flat_map(|vip| {
             let kinds = vip.protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
-            kinds.map(move |kind| (service_key(vip.address, kind), Service::new(vip, kind, config, hasher)))
+            kinds.map(move |kind| {
+                (service_key(vip.address, kind), Service::new(vip, kind, config, ranks, hasher))
+            })
         });
         let (services, addresses) = (services.collect(), config.vips.iter().map(|vip| vip.address).collect());
         let mut udp_vips = HashMap::default();
@@ -162,20 +163,11 @@ fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, N
 }
 
 impl Service {
-    fn new(vip: &Vip, kind: Kind, config: &Config, hasher: &Hasher) -> Self {
-        // The heaviest of a host comes first, so that its ports' numbers matter only among equals.
-        let rank =
-            |backend: &Backend| (backend.address.ip(), Reverse(backend.weight), backend.address.port());
-        let ranks: BTreeSet<_> =
-            vip.backends.iter().filter(|it| it.takes_new_connections()).map(rank).collect();
-        // With affinity a backend goes by its host, and by its position among that host's serving ones. So a service's two
-        // ports, which are two VIPs with different backend ports, choose the same host.
-        let name = |backend: &Backend| match vip.affinity {
-            Affinity::None => backend.address,
-            Affinity::ClientIp => {
-                let host = backend.address.ip();
-                SocketAddr::new(host, ranks.range((host, Reverse(u16::MAX), 0)..rank(backend)).count() as u16)
-            }
+    fn new(vip: &Vip, kind: Kind, config: &Config, ranks: &KeptRanks, hasher: &Hasher) -> Self {
+        let ranks = (vip.affinity == Affinity::ClientIp).then(|| ranks.of(vip));
+        let name = |backend: &Backend| match &ranks {
+            None => backend.address,
+            Some(ranks) => SocketAddr::new(backend.address.ip(), ranks[&backend.address]),
         };
         let tenant = config.tenant_of(vip);
         let serving =

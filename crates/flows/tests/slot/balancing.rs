@@ -1,13 +1,15 @@
 //! Balancing: the choice of a backend, and the bounds on a table that anyone can fill.
 
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 
-use ferry_flows::{Discard, Verdict};
+use ferry_flows::{Discard, Policy, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::{Affinity, Backend, PublicAddress, Timeouts, Vip, VipProtocol};
+use ferry_wire::format::FORMAT_9;
 use ferry_wire::packet::build::Transport;
 use ferry_wire::packet::icmp;
+use ferry_wire::table::{Change, RoutingTable};
 
 use crate::tier::*;
 
@@ -277,4 +279,53 @@ fn a_client_that_came_through_the_nat_is_shown_no_other_port_of_the_pool() {
         tier.balances(&udp(client, VIP));
         assert!(tier.forwards(Outside, &udp(client, OTHER_VIP), Backends).source.port() < 1536);
     }
+}
+
+/// Two hosts serve on 8080 and 8081. Returns how many clients each step has sent from one backend that it left alone to another.
+fn clients_moved_between_untouched_backends(format: u8) -> Vec<usize> {
+    let at = |host, port| SocketAddr::from(end([172, 16, 0, host], port));
+    let mut config = config(1);
+    config.vips[0].affinity = Affinity::ClientIp;
+    config.vips[0].backends =
+        [at(1, 8080), at(1, 8081), at(2, 8080), at(2, 8081)].map(|it| Backend::new(it, 1)).into();
+    let mut table = RoutingTable { format, ..RoutingTable::new(0, config.clone()) };
+    let choices = |table: &RoutingTable| -> Vec<SocketAddr> {
+        let mut tier = Tier::new(&table.config);
+        // As a worker that has only just been sent the table.
+        tier.cx.policy = Policy::of(&ferry_wire::decode(&ferry_wire::encode(table)).unwrap());
+        (0..600).map(|n| tier.balances(&udp(nth_of_many(CLIENT, n), VIP)).into()).collect()
+    };
+    // Each with the backend's new weight, or None if it is removed.
+    let steps = [
+        (at(1, 8080), Some(0)),
+        (at(1, 8080), Some(1)),
+        (at(1, 8079), Some(1)),
+        (at(2, 8081), Some(5)),
+        (at(1, 8080), None),
+    ];
+    let moved = steps.map(|(touched, weight)| {
+        let before = choices(&table);
+        config.vips[0].backends.retain(|it| it.address != touched);
+        config.vips[0].backends.extend(weight.map(|weight| Backend::new(touched, weight)));
+        table.apply(&Change::Configured { config: config.clone().into() });
+        before
+            .into_iter()
+            .zip(choices(&table))
+            .filter(|&(was, is)| was != is && was != touched && is != touched)
+            .count()
+    });
+    moved.into()
+}
+
+#[test]
+fn with_affinity_a_change_to_one_port_of_a_host_moves_no_other_backends_clients() {
+    assert_eq!(clients_moved_between_untouched_backends(FORMAT_9), [0; 5]);
+}
+
+/// Until the upgrade is finalized, a worker must choose as those of the last release do.
+#[test]
+fn format_8_keeps_no_ranks() {
+    let has_moved =
+        Vec::from_iter(clients_moved_between_untouched_backends(8).iter().map(|&moved| moved > 0));
+    assert_eq!(has_moved, [true, true, true, false, true]);
 }
