@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D89", "D91"]
-harm = "wrong answer"
-summary = "For a tenant with its own addresses, the fullest slot's metric is only the mean of the slots."
-when = "A tenant has few addresses of its own, and the tier has many slots."
-effect = "Its new flows can be refused before `FerryPoolFilling` fires."
-remedy = "Give the tenant another address once it uses half of its ports."
+status = "mended"
 +++
 
 # fullest-own-address: the fullest slot's figure is too low for a tenant with addresses of its own
@@ -18,11 +11,8 @@ In an independent test a tenant with one address of two retired had taken every 
 The figure counted retired addresses as room. And for such a tenant it is the mean of the slots, as [green-page](green-page.md) says.
 
 ## Fix
-It is mended in part: retired addresses no longer count. For the rest, workers would have to count each tenant's ports in each slot, and report the most. That was not tried.
-
-## Cost
-Flows that are still on a retired address count against the others, so the figure is too high until they end.
+Workers count each tenant's ports on its own usable addresses in each slot, and report the fullest. While format 8 is active they cannot, so a tier in which some tenant has its own address leaves the metric out.
 
 ## Tests
-- `a_retired_address_gives_it_no_room` in `crates/node/src/tier_metrics.rs`
-- `its_fullest_slot_counts_and_not_the_mean` in `crates/node/src/tier_metrics.rs`, expected to fail
+- `its_fullest_slot_counts_and_not_the_mean` in `crates/flows/tests/slot/tenants.rs`
+- `a_retired_address_gives_it_no_room` in `crates/flows/tests/slot/tenants.rs`

@@ -3,6 +3,9 @@
 //! Workers share nothing, so each enforces the part of a quota that goes with its slots. The hash spreads a tenant's flows
 //! evenly over those, but for chance, and [`allowance`] adds a margin for that.
 //!
+//! Slots that move from worker to worker would let a tenant fill one margin after another. So once the leader has found it at
+//! its quota in the tier as a whole, a worker gives it a port only in place of one that it has given back there.
+//!
 //! The counts do not move with a slot, and take no memory for each flow. Instead a worker counts its records again about once
 //! a second, and in between it follows the flows that open and end, and the slots that come and go.
 
@@ -10,7 +13,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use ferry_wire::tenant::{Named, Usage};
-use ferry_wire::{SlotId, TenantId, Time};
+use ferry_wire::{Network, SlotId, TenantId, Time};
 use foldhash::HashMap;
 
 use crate::Discard;
@@ -20,6 +23,8 @@ use crate::record::Flow;
 const BACKLOG_FROM: Duration = Duration::from_millis(100);
 /// For so many seconds it is remembered how many attempts were admitted in each.
 const REMEMBERED_S: i64 = 10;
+/// What the leader has said of the tenants' totals holds for this long, which is several of its answers in the largest tier.
+const TOTALS_HOLD_FOR: Duration = Duration::from_secs(60);
 
 /// One worker's counts.
 #[derive(Clone, Debug, Default)]
@@ -29,6 +34,16 @@ pub struct Quotas {
     pub next_slot: SlotId,
     /// The part of all slots that the worker has.
     part: f64,
+    at_quota: HashMap<TenantId, AtQuota>,
+    totals_hold_until: Time,
+}
+
+/// A tenant that holds all the ports of its quota in the tier as a whole.
+#[derive(Clone, Copy, Debug)]
+struct AtQuota {
+    quota: u32,
+    /// The ports that it has since given back at this worker, less those that it has taken.
+    given_back: u32,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -36,6 +51,9 @@ struct Account {
     ports: u32,
     /// Those in the slots that have been counted again.
     recounted: u32,
+    /// The percentage of its own addresses' ports that it has in its fullest slot, and the same in the count that is under way.
+    fullest_slot: u8,
+    fullest_recounted: u8,
     /// Since the last report.
     refused: u32,
     /// When its bucket of attempts is full again.
@@ -58,7 +76,20 @@ impl Quotas {
 
     pub(crate) fn has_all_its_ports(&self, named: &Named) -> bool {
         let ports = || self.accounts.get(&named.id).map_or(0, |account| account.ports);
-        named.tenant.max_ports.is_some_and(|quota| ports() >= allowance(quota, self.part()))
+        named.tenant.max_ports.is_some_and(|quota| {
+            ports() >= allowance(quota, self.part())
+                || self.at_quota.get(&named.id).is_some_and(|it| it.quota == quota && it.given_back == 0)
+        })
+    }
+
+    /// Takes the leader's list of the tenants that are at their quotas, each with that quota.
+    pub fn note_totals(&mut self, now: Time, at_quota: &[(TenantId, u32)]) {
+        let entry = |&(tenant, quota): &(TenantId, u32)| {
+            let known = self.at_quota.get(&tenant).filter(|it| it.quota == quota);
+            (tenant, known.copied().unwrap_or(AtQuota { quota, given_back: 0 }))
+        };
+        self.at_quota = at_quota.iter().map(entry).collect();
+        self.totals_hold_until = now + TOTALS_HOLD_FOR;
     }
 
     /// Counts an attempt to open a flow, and says whether it may go on. Its packet has been in the tier for `age` at least.
@@ -71,24 +102,35 @@ impl Quotas {
     ) -> Result<(), Discard> {
         let (part, lacks_port) = (self.part(), needs_port && self.has_all_its_ports(named));
         let account = self.accounts.entry(named.id).or_default();
-        let verdict = if named
-            .tenant
-            .max_new_flows_per_s
-            .is_some_and(|quota| !account.take_attempt(quota, part, now, age))
+        if named.tenant.max_new_flows_per_s.is_some_and(|quota| !account.take_attempt(quota, part, now, age))
         {
             Err(Discard::RateQuota)
         } else if lacks_port {
             Err(Discard::PortQuota)
         } else {
             Ok(())
-        };
-        account.refused = account.refused.saturating_add(verdict.is_err().into());
-        verdict
+        }
     }
 
-    /// A flow has opened or moved here, with 1, or has ended or moved away, with -1.
+    /// A new flow has been refused, for whatever reason.
+    pub(crate) fn note_refusal(&mut self, from: Network) {
+        if let Some(tenant) = from.named_tenant() {
+            let account = self.accounts.entry(tenant).or_default();
+            account.refused = account.refused.saturating_add(1);
+        }
+    }
+
+    /// A flow has opened, with 1, or has ended, with -1.
     pub(crate) fn note_port(&mut self, slot: SlotId, flow: &Flow, change: i32) {
         let Some(tenant) = flow.inside().named_tenant().filter(|_| flow.kind.is_nat()) else { return };
+        if let Some(at_quota) = self.at_quota.get_mut(&tenant) {
+            at_quota.given_back = at_quota.given_back.saturating_add_signed(-change);
+        }
+        self.note_moved_port(slot, tenant, change);
+    }
+
+    /// A flow has moved here, with 1, or has moved away, with -1.
+    pub(crate) fn note_moved_port(&mut self, slot: SlotId, tenant: TenantId, change: i32) {
         let account = self.accounts.entry(tenant).or_default();
         account.ports = account.ports.saturating_add_signed(change);
         if slot < self.next_slot {
@@ -103,14 +145,32 @@ impl Quotas {
         self.next_slot = SlotId(slot.0 + 1);
     }
 
+    /// Takes the percentage of its own addresses' ports that a tenant has in one slot.
+    pub(crate) fn count_own_addresses(&mut self, tenant: TenantId, percent: u8) {
+        let account = self.accounts.entry(tenant).or_default();
+        account.fullest_recounted = account.fullest_recounted.max(percent);
+    }
+
     /// Puts a count that has been through all slots in force, and begins the next.
     pub fn finish_count(&mut self, now: Time) {
         self.accounts.retain(|_, account| {
             account.ports = std::mem::take(&mut account.recounted);
+            account.fullest_slot = std::mem::take(&mut account.fullest_recounted);
             account.admitted.retain(|&at, _| at > second(now, Duration::ZERO) - REMEMBERED_S);
             !account.admitted.is_empty() || account.ports > 0 || account.refused > 0 || account.full_at > now
         });
         self.next_slot = SlotId(0);
+        if now >= self.totals_hold_until {
+            self.at_quota.clear();
+        }
+    }
+
+    /// For each tenant that uses addresses of its own, the percentage of their ports that it has in its fullest slot.
+    pub fn fullest_slots(&self) -> Vec<(TenantId, u8)> {
+        let all = self.accounts.iter().map(|(&tenant, account)| (tenant, account.fullest_slot));
+        let mut fullest: Vec<_> = all.filter(|&(_, percent)| percent > 0).collect();
+        fullest.sort_unstable();
+        fullest
     }
 
     /// For each tenant that has ports here, or has been refused since the last call.

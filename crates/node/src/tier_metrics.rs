@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use ferry_protocol::Coordinator;
 use ferry_wire::api::ForeignNode;
-use ferry_wire::config::PORTS_PER_ADDRESS;
 use ferry_wire::tenant::TenantStatus;
 use ferry_wire::view::Overview;
 
@@ -24,7 +23,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
             machine.awaits_founding(now),
             machine.foreign(),
             machine.vips(),
-            machine.tenants(),
+            machine.tenants(now),
         ));
     });
     let (overview, awaits_founding, foreign, vips, tenants) =
@@ -57,12 +56,10 @@ fn write(overview: &Overview, tenants: &[TenantStatus], sheet: &mut Sheet) {
     sheet.add("tier", "orphaned_slots", &[], status.orphaned_slots);
     sheet.add("tier", "ports", &[], status.ports);
     sheet.add("tier", "ports_used", &[], status.ports_used);
-    sheet.add(
-        "tier",
-        "fullest_slot_ratio",
-        &[],
-        fullest_own_addresses(tenants).max(f64::from(overview.most_ports_in_a_slot) / ports_a_slot as f64),
-    );
+    if let Some(of_tenants) = fullest_own_addresses(tenants) {
+        let of_all = f64::from(overview.most_ports_in_a_slot) / ports_a_slot as f64;
+        sheet.add("tier", "fullest_slot_ratio", &[], of_all.max(of_tenants));
+    }
     sheet.add("tier", "max_flows_per_instance", &[], overview.max_flows_per_instance);
     sheet.add("tier", "voters", &[], status.quorum.voters);
     sheet.add("tier", "voters_reachable", &[], status.quorum.reachable);
@@ -101,11 +98,10 @@ fn write_tenant(tenant: &TenantStatus, sheet: &mut Sheet) {
     }
 }
 
-/// A tenant with addresses of its own can use no others, so its slots are full when those are.
-fn fullest_own_addresses(tenants: &[TenantStatus]) -> f64 {
-    let usable = |it: &TenantStatus| it.public.len().saturating_sub(it.retired_addresses).max(1);
-    let share = |it: &TenantStatus| it.ports_used as f64 / (usable(it) as f64 * f64::from(PORTS_PER_ADDRESS));
-    tenants.iter().filter(|it| !it.public.is_empty()).map(share).fold(0.0, f64::max).min(1.0)
+/// A tenant with addresses of its own can use no others, so its slots are full when those are. None while that is not counted.
+fn fullest_own_addresses(tenants: &[TenantStatus]) -> Option<f64> {
+    let mut percents = tenants.iter().filter(|it| !it.public.is_empty()).map(|it| it.fullest_slot_percent);
+    percents.try_fold(0, |most, percent| Some(most.max(percent?))).map(|most| f64::from(most) / 100.0)
 }
 
 #[cfg(test)]
@@ -114,39 +110,14 @@ mod tests {
 
     #[test]
     fn a_tenant_that_has_used_up_its_own_address_fills_its_slots() {
-        let tenant = |public: &[&str]| {
+        let tenant = |public: &[&str], percent: Option<u8>| {
             let status = serde_json::json!({
-                "name": "acme", "vni": 9, "routes": 1, "public": public, "ports_used": PORTS_PER_ADDRESS, "refused": 0
+                "name": "acme", "vni": 9, "routes": 1, "public": public, "ports_used": 4, "refused": 0,
+                "fullest_slot_percent": percent
             });
             fullest_own_addresses(&[serde_json::from_value(status).unwrap()])
         };
-        assert_eq!([tenant(&[]), tenant(&["203.0.113.9"])], [0.0, 1.0]);
-    }
-
-    fn with_one_address_of_two_retired(ports_used: u64) -> f64 {
-        let status = serde_json::json!({
-            "name": "acme", "vni": 9, "routes": 1, "public": ["203.0.113.8", "203.0.113.9"], "retired_addresses": 1,
-            "ports_used": ports_used, "refused": 0
-        });
-        fullest_own_addresses(&[serde_json::from_value(status).unwrap()])
-    }
-
-    #[test]
-    fn a_retired_address_gives_it_no_room() {
-        assert_eq!([with_one_address_of_two_retired(PORTS_PER_ADDRESS.into())], [1.0]);
-    }
-
-    // Known issue: journal/bugs/fullest-own-address.md
-    /// The flows fall on 2,048 slots at random, until one slot is full.
-    #[test]
-    #[should_panic(expected = "a slot is full at a ratio of")]
-    fn its_fullest_slot_counts_and_not_the_mean() {
-        use rand::prelude::*;
-        let (mut slots, mut random) = ([0; 2048], SmallRng::seed_from_u64(1));
-        while !slots.contains(&(u64::from(PORTS_PER_ADDRESS) / 2048)) {
-            *slots.choose_mut(&mut random).unwrap() += 1;
-        }
-        let ratio = with_one_address_of_two_retired(slots.iter().sum());
-        assert!(ratio > 0.9, "a slot is full at a ratio of {ratio}");
+        assert_eq!([tenant(&[], None), tenant(&["203.0.113.9"], Some(100))], [Some(0.0), Some(1.0)]);
+        assert_eq!(tenant(&["203.0.113.9"], None), None, "format 8 does not count it");
     }
 }

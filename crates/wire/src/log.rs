@@ -184,6 +184,8 @@ pub enum Record {
     },
     /// Named tenants are added, changed or removed. [`Record::Configured`] leaves them as they are.
     Tenants(crate::tenant::Changes),
+    /// Adds to the named tenants' counts of refused flows. Since format 9.
+    TenantsRefused(crate::tenant::Refusals),
     /// For the history: what the [`Record::Configured`] in the same batch changes, and who asked for it.
     Revised(ConfigChange),
     /// The operation that has just begun may give slots to an instance that a next hop ignores.

@@ -237,12 +237,22 @@ impl Found {
             self.warning("short", format!("{wanted} instances are wanted, and only {available} can serve; start {lacking} more{or_fill}"));
         }
         obstacle.iter().for_each(|obstacle| self.warning("size", obstacle.clone()));
-        for BackOff { instance, lasts_s, .. } in back_off {
-            let until = format!("until it has run for {lasts_s} s, unless you `ferry fill` it");
-            self.warning(
-                "back-off",
-                format!("instance {instance} has failed, and the tier avoids it {until}"),
-            );
+        for &BackOff { instance, lasts_s, failed_s_ago } in back_off {
+            if status.instances.iter().any(|it| it.id == instance) {
+                let until = format!("until it has run for {lasts_s} s, unless you `ferry fill` it");
+                self.warning(
+                    "back-off",
+                    format!("instance {instance} has failed, and the tier avoids it {until}"),
+                );
+            } else {
+                // It may have gone for good, and must not keep the status red for ever.
+                let add = if failed_s_ago < 3600 { Self::critical } else { Self::warning };
+                add(
+                    self,
+                    "instance",
+                    format!("instance {instance} has failed, and has not come back; start it"),
+                );
+            }
         }
         for [a, b] in &status.failing_pairs {
             let remedy = "check the round trip between them";

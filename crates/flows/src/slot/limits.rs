@@ -9,9 +9,9 @@ use super::Slot;
 use super::shares::hurried_handshake_ns;
 use crate::clock::Deadline;
 use crate::context::{Stage, before};
-use crate::record::{Flow, Key, Kind, Record, Way};
+use crate::record::{Key, Kind, Record, Way};
 use crate::table::Place;
-use crate::{Context, Discard, Quotas};
+use crate::{Context, Discard};
 
 /// A packet that waits for no longer than this finds its flow still counted. With no silent switch, nothing has to lapse.
 const LAPSES_AFTER: Duration = Duration::from_secs(1);
@@ -53,21 +53,6 @@ impl Slot {
             _ if key.way == Way::ToVip && self.is_at_limit(&key, cx) => Err(Discard::VipFull),
             _ => Ok(()),
         }
-    }
-
-    /// Adds this slot to the count of each named tenant's ports.
-    pub fn count_tenants_ports(&self, cx: &mut Context) {
-        cx.quotas.count(self.id, self.live_nat_flows().filter_map(|flow| flow.inside().named_tenant()));
-    }
-
-    /// The same at once, for a slot that has moved here, with 1, or is about to move away, with -1.
-    pub fn count_moved_ports(&self, quotas: &mut Quotas, change: i32) {
-        self.live_nat_flows().for_each(|flow| quotas.note_port(self.id, &flow, change));
-    }
-
-    fn live_nat_flows(&self) -> impl Iterator<Item = Flow> {
-        let live = self.table.records().filter(|it| !it.has_lapsed(self.table.lapsed_by_ns()));
-        live.map(|it| it.flow).filter(|flow| flow.kind.is_nat())
     }
 
     /// Whether the VIP has this slot's part of its `max_flows`, even once dead handshakes have given way.

@@ -283,3 +283,50 @@ fn a_tenant_that_holds_most_ports_cannot_wear_out_another_server_for_its_neighbo
         assert!(count >= 90, "{count} of 100 opened beside {held}");
     }
 }
+
+#[test]
+fn a_tenant_that_is_at_its_quota_in_the_whole_tier_gets_a_port_only_for_one_that_it_gave_back() {
+    let config = with_tenants(config(1), Tenant { max_ports: Some(100), ..Tenant::default() });
+    let (mut tier, nth_syn) = (Tier::new(&config), |n| syn(nth(TENANT, n), SERVER));
+    assert_eq!(opened(&mut tier, NOISY, (0..10).map(nth_syn)), 10);
+    tier.cx.quotas.note_totals(tier.cx.now, &[(NOISY, 100)]);
+    assert_eq!(open(&mut tier, NOISY, nth_syn(10)), Err(Discard::PortQuota));
+
+    tier.wait(Timeouts::default().tcp_transitory);
+    tier.expire();
+    tier.cx.quotas.note_totals(tier.cx.now, &[(NOISY, 100)]);
+    assert_eq!(opened(&mut tier, NOISY, (20..50).map(nth_syn)), 10);
+
+    // The leader speaks of a quota that has since been raised.
+    tier.cx.quotas.note_totals(tier.cx.now, &[(NOISY, 50)]);
+    assert_eq!(opened(&mut tier, NOISY, (50..60).map(nth_syn)), 10);
+
+    // It falls silent.
+    tier.cx.quotas.note_totals(tier.cx.now, &[(NOISY, 100)]);
+    tier.wait(Duration::from_secs(60));
+    tier.cx.quotas.finish_count(tier.cx.now);
+    assert_eq!(opened(&mut tier, NOISY, (60..70).map(nth_syn)), 10);
+}
+
+/// Opens flows on 2,048 slots until one is refused, and returns the tenant's figure for its fullest slot and its refusals.
+fn at_the_first_refusal(config: Config, own: &[u8]) -> (Vec<(TenantId, u8)>, u32) {
+    let public = own.iter().map(|&it| public(it).address).collect();
+    let mut tier = Tier::new(&with_tenants(config, Tenant { public, ..Tenant::default() }));
+    let opens = |&n: &u32| open(&mut tier, NOISY, syn(nth_of_many(TENANT, n), nth(SERVER, n))).is_ok();
+    assert!((0..).take_while(opens).count() < 45_000, "the mean is far from full");
+    tier.slots.iter().for_each(|slot| slot.count_tenants_ports(&mut tier.cx));
+    tier.cx.quotas.finish_count(tier.cx.now);
+    (tier.cx.quotas.fullest_slots(), tier.cx.quotas.take_report()[0].refused)
+}
+
+#[test]
+fn its_fullest_slot_counts_and_not_the_mean() {
+    assert_eq!(at_the_first_refusal(with_addresses(2048, 3), &[1]), (vec![(NOISY, 100)], 1));
+}
+
+#[test]
+fn a_retired_address_gives_it_no_room() {
+    let mut config = with_addresses(2048, 3);
+    config.public[1].retired = true;
+    assert_eq!(at_the_first_refusal(config, &[1, 2]), (vec![(NOISY, 100)], 1));
+}

@@ -115,7 +115,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "ports_used" => "Public ports that flows have, those that have just closed included.",
         "tenant_ports_used" => "Public ports that a named tenant's flows have.",
         "tenant_max_ports" => "The tenant's quota of public ports, if it has one.",
-        "tenant_refused_total" => "New flows that the tenant's quotas have refused.",
+        "tenant_refused_total" => "New flows that the tenant has been refused, for any reason.",
         "fullest_slot_ratio" => "The share of its ports that the fullest slot uses. At 1 it refuses flows.",
         "max_flows_per_instance" => "The number of flows at which an instance refuses more.",
         "operation_running_seconds" => "The age of the running operation, or 0.",

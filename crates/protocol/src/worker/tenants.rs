@@ -1,9 +1,12 @@
 //! A worker counts its named tenants' ports, for their [quotas](ferry_flows::Quotas), and reports them to the leader.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_wire::Time;
+use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
+use ferry_wire::tenant::{Counts, Totals, Usage};
+use ferry_wire::{TenantId, Time};
 
 use super::{Life, State};
 
@@ -14,14 +17,41 @@ const RECORDS_PER_STEP: u32 = 8192;
 /// Each line of a report puts off the next one by this much, so the leader hears of a thousand tenants a second from a worker.
 const GAP_PER_TENANT: Duration = Duration::from_millis(1);
 
-/// When the next count and the next report are due.
 #[derive(Default)]
 pub struct TenantCensus {
     count_at: Time,
     report_at: Time,
+    /// The refusals that are reported under `number` until the log has them, so that each is counted once whoever leads.
+    unlogged: Vec<(TenantId, u64)>,
+    number: u64,
+    /// Those that have come since.
+    unreported: BTreeMap<TenantId, u64>,
+}
+
+impl TenantCensus {
+    fn counts(&mut self, report: &[Usage], fullest_slots: Vec<(TenantId, u8)>) -> Counts {
+        for usage in report.iter().filter(|usage| usage.refused > 0) {
+            *self.unreported.entry(usage.tenant).or_default() += u64::from(usage.refused);
+        }
+        if self.unlogged.is_empty() && !self.unreported.is_empty() {
+            self.unlogged.extend(std::mem::take(&mut self.unreported));
+            self.number += 1;
+        }
+        Counts { fullest_slots, number: self.number, refusals: self.unlogged.clone() }
+    }
 }
 
 impl Life<'_> {
+    pub(super) fn handle_tenant_totals(&mut self, totals: &Totals) {
+        let State { me, cx, housekeeping, .. } = &mut *self.state;
+        if totals.incarnation == me.incarnation {
+            cx.quotas.note_totals(self.now, &totals.at_quota);
+            if totals.logged == housekeeping.tenants.number {
+                housekeeping.tenants.unlogged.clear();
+            }
+        }
+    }
+
     /// Takes one step. A tier with no named tenants counts nothing.
     pub(super) fn count_tenants(&mut self) {
         let State { slots, cx, housekeeping, .. } = &mut *self.state;
@@ -48,7 +78,10 @@ impl Life<'_> {
         if self.now >= census.report_at {
             let report = cx.quotas.take_report();
             census.report_at = self.now + GAP_PER_TENANT * report.len() as u32;
+            let counts = (self.membership.table().format >= FORMAT_9)
+                .then(|| census.counts(&report, cx.quotas.fullest_slots()));
             self.membership.tell_leader(News::Tenants(report));
+            counts.into_iter().for_each(|counts| self.membership.tell_leader(News::TenantCounts(counts)));
         }
     }
 }

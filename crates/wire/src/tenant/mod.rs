@@ -22,7 +22,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::edit::TenantEdit;
-pub use self::status::{TenantStatus, Usage};
+pub use self::status::{Counts, Refusals, TenantStatus, Totals, Usage};
 pub use self::validate::validate_changes;
 use crate::config::Route;
 use crate::format::is_default;

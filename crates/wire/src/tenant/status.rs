@@ -1,19 +1,63 @@
 //! What each named tenant uses: as a worker reports it, and as the leader shows it.
 
+use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::TenantId;
+use crate::{Incarnation, Owner, TenantId};
 
 /// One tenant, in one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     pub tenant: TenantId,
     pub ports: u32,
-    /// The new flows that its quotas have refused since the worker's last report.
+    /// The new flows that it has been refused since the worker's last report.
     pub refused: u32,
+}
+
+/// What a worker reports beside each tenant's [`Usage`]. Since format 9.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// For each tenant that uses addresses of its own, the percentage of their ports that it has in its fullest slot.
+    #[serde(with = "crate::fixed")]
+    pub fullest_slots: Vec<(TenantId, u8)>,
+    /// The worker repeats them under this number until the log has them.
+    pub number: u64,
+    #[serde(with = "crate::fixed")]
+    pub refusals: Vec<(TenantId, u64)>,
+}
+
+/// The leader's answer to a worker's [`Counts`]. Since format 9.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub incarnation: Incarnation,
+    /// The number of this worker's last refusals that the log has.
+    pub logged: u64,
+    /// The tenants that hold all the ports of their quota in the tier as a whole, each with that quota.
+    #[serde(with = "crate::fixed")]
+    pub at_quota: Vec<(TenantId, u32)>,
+}
+
+/// How many new flows each tenant has been refused, and which of the workers' [`Counts`] that includes. Since format 9.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusals {
+    pub by_tenant: BTreeMap<TenantId, u64>,
+    pub last_numbers: BTreeMap<Owner, u64>,
+}
+
+impl Refusals {
+    pub fn add(&mut self, counts: impl IntoIterator<Item = (TenantId, u64)>) {
+        for (tenant, count) in counts {
+            let total = self.by_tenant.entry(tenant).or_default();
+            *total = total.saturating_add(count);
+        }
+    }
+
+    pub fn last_number(&self, worker: Owner) -> u64 {
+        self.last_numbers.get(&worker).copied().unwrap_or(0)
+    }
 }
 
 /// One tenant, in the whole tier. The counts are some seconds old.
@@ -31,6 +75,10 @@ pub struct TenantStatus {
     pub retired_addresses: usize,
     pub ports_used: u64,
     pub max_ports: Option<u32>,
-    /// The new flows that its quotas have refused since this coordinator last began to hear the workers' reports.
+    /// The percentage of its own addresses' ports that it uses in its fullest slot. None if it has no address of its own, or
+    /// until the upgrade to format 9 is finalized.
+    #[serde(default)]
+    pub fullest_slot_percent: Option<u8>,
+    /// The new flows that it has been refused, for any reason.
     pub refused: u64,
 }

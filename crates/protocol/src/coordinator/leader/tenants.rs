@@ -1,0 +1,170 @@
+//! What the workers say that each named tenant uses. The leader shows it, logs the counts of refusals so that they outlast it,
+//! and tells the workers which tenants are at their quotas.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
+use std::time::Duration;
+
+use ferry_wire::format::FORMAT_9;
+use ferry_wire::log::Record;
+use ferry_wire::tenant::{Counts, Named, Refusals, TenantStatus, Totals, Usage};
+use ferry_wire::{Owner, TenantId, Time};
+
+use crate::coordinator::state::ClusterState;
+
+/// How many tenants the status names.
+const SHOWN: usize = 10;
+/// How often the reports are added up, and new refusals logged.
+const SUM_EVERY: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub struct TenantUsage {
+    reports: BTreeMap<Owner, Report>,
+    sums: BTreeMap<TenantId, Sum>,
+    at_quota: Vec<(TenantId, u32)>,
+    /// The refusals of format 8, which has no record for them.
+    unlogged: Refusals,
+    has_news: bool,
+    sum_at: Time,
+}
+
+/// A worker's last.
+#[derive(Default)]
+struct Report {
+    usage: Vec<Usage>,
+    counts: Option<Counts>,
+    /// How many slots the worker had.
+    slots: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Sum {
+    ports: u64,
+    refused_lately: u64,
+    fullest_slot_percent: u8,
+}
+
+impl TenantUsage {
+    pub fn handle_usage(&mut self, from: Owner, usage: &[Usage], cluster: &ClusterState) {
+        if cluster.table.format < FORMAT_9 {
+            self.unlogged
+                .add(usage.iter().filter(|it| it.refused > 0).map(|it| (it.tenant, it.refused.into())));
+        }
+        let report = self.reports.entry(from).or_default();
+        (report.usage, report.slots) = (usage.to_vec(), cluster.holdings.get(&from).copied().unwrap_or(0));
+        self.has_news = true;
+    }
+
+    pub fn handle_counts(&mut self, from: Owner, counts: &Counts, cluster: &ClusterState) -> Totals {
+        self.reports.entry(from).or_default().counts = Some(counts.clone());
+        self.has_news = true;
+        let logged = cluster.refusals.last_number(from);
+        Totals { incarnation: from.incarnation, logged, at_quota: self.at_quota.clone() }
+    }
+
+    pub fn decide(&mut self, now: Time, cluster: &ClusterState) -> Option<Record> {
+        if now < self.sum_at || !std::mem::take(&mut self.has_news) {
+            return None;
+        }
+        self.sum_at = now + SUM_EVERY;
+        let refusals = (cluster.table.format >= FORMAT_9).then(|| self.new_refusals(cluster));
+        self.reports.retain(|&worker, _| cluster.is_member(worker));
+        self.add_up();
+        self.find_those_at_quota(cluster);
+        refusals.filter(|it| !it.by_tenant.is_empty()).map(Record::TenantsRefused)
+    }
+
+    fn new_refusals(&mut self, cluster: &ClusterState) -> Refusals {
+        let mut new = std::mem::take(&mut self.unlogged);
+        // The log keeps no number for a worker that has gone, so its last report may have been counted already.
+        for (&worker, report) in self.reports.iter().filter(|&(&worker, _)| cluster.is_member(worker)) {
+            if let Some(counts) = &report.counts
+                && counts.number > cluster.refusals.last_number(worker)
+            {
+                new.add(counts.refusals.iter().copied());
+                new.last_numbers.insert(worker, counts.number);
+            }
+        }
+        new
+    }
+
+    fn add_up(&mut self) {
+        self.sums.clear();
+        for Report { usage, counts, .. } in self.reports.values() {
+            for usage in usage {
+                let sum = self.sums.entry(usage.tenant).or_default();
+                sum.ports += u64::from(usage.ports);
+                sum.refused_lately += u64::from(usage.refused);
+            }
+            for &(tenant, percent) in counts.iter().flat_map(|counts| &counts.fullest_slots) {
+                let sum = self.sums.entry(tenant).or_default();
+                sum.fullest_slot_percent = sum.fullest_slot_percent.max(percent);
+            }
+        }
+    }
+
+    /// Workers report at different times, so a slot that has just moved may be in two reports or in none. A tenant is therefore
+    /// put on the list, or taken off it, only when the reports cover as many slots as the tier has, or when the sum is clear
+    /// of the quota whether or not it is scaled to that many.
+    fn find_those_at_quota(&mut self, cluster: &ClusterState) {
+        let covered: u64 = self.reports.values().map(|report| u64::from(report.slots)).sum();
+        let slots = u64::from(cluster.table.config.slots);
+        let listed = BTreeSet::from_iter(self.at_quota.drain(..));
+        let at_quota = cluster.table.config.tenants.iter().filter_map(|named| {
+            let (quota, ports) = (named.tenant.max_ports?, self.sums.get(&named.id).map_or(0, |it| it.ports));
+            let [summed, scaled] = [ports >= quota.into(), ports * slots >= u64::from(quota) * covered];
+            let is_at_quota = if summed == scaled { summed } else { listed.contains(&(named.id, quota)) };
+            is_at_quota.then_some((named.id, quota))
+        });
+        self.at_quota = at_quota.collect();
+    }
+
+    /// In the order of their names.
+    pub fn all(&self, cluster: &ClusterState) -> Vec<TenantStatus> {
+        self.statuses(cluster.table.config.tenants.iter().map(|named| &**named), cluster)
+    }
+
+    /// Those that are being refused most, and then those with the most ports.
+    pub fn busiest(&self, cluster: &ClusterState) -> Vec<TenantStatus> {
+        let mut tenants: Vec<&Named> = cluster.table.config.tenants.iter().map(|named| &**named).collect();
+        tenants.sort_by_cached_key(|named| {
+            Reverse(self.sums.get(&named.id).map_or((0, 0), |it| (it.refused_lately, it.ports)))
+        });
+        self.statuses(tenants.into_iter().take(SHOWN), cluster)
+    }
+
+    /// The names of those that use at least this much of their own addresses' ports in some slot.
+    pub fn fuller_than<'a>(&self, percent: u8, cluster: &'a ClusterState) -> impl Iterator<Item = &'a str> {
+        let is_fuller = move |id| self.sums.get(&id).is_some_and(|it| it.fullest_slot_percent >= percent);
+        cluster.table.config.tenants.iter().filter(move |it| is_fuller(it.id)).map(|it| &*it.name)
+    }
+
+    fn statuses<'a>(
+        &self,
+        tenants: impl Iterator<Item = &'a Named>,
+        cluster: &ClusterState,
+    ) -> Vec<TenantStatus> {
+        let public = cluster.table.config.public.iter();
+        let retired: BTreeSet<Ipv4Addr> = public.filter(|it| it.retired).map(|it| it.address).collect();
+        let status = |Named { name, id, tenant }: &Named| {
+            let sum = self.sums.get(id).copied().unwrap_or_default();
+            let is_counted = !tenant.public.is_empty() && cluster.table.format >= FORMAT_9;
+            TenantStatus {
+                name: name.clone(),
+                vni: tenant.vni,
+                routes: tenant.routes.len(),
+                public: tenant.public.clone(),
+                retired_addresses: tenant.public.iter().filter(|it| retired.contains(it)).count(),
+                ports_used: sum.ports,
+                max_ports: tenant.max_ports,
+                fullest_slot_percent: is_counted.then_some(sum.fullest_slot_percent),
+                refused: [&cluster.refusals, &self.unlogged]
+                    .iter()
+                    .filter_map(|it| it.by_tenant.get(id))
+                    .sum(),
+            }
+        };
+        tenants.map(status).collect()
+    }
+}
