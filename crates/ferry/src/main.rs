@@ -109,6 +109,8 @@ enum Command {
     Backup(log::backup::Options),
     /// Fill an empty log from a backup. This ends every connection.
     Restore(log::backup::Restoring),
+    /// Let a tier go on that waits for your word, as it does after a restore.
+    Confirm(commands::confirm::Args),
     /// Print a shell's completion script.
     Completions(commands::completions::Args),
     /// Write the man pages.
@@ -142,6 +144,7 @@ fn run(command: Command) -> Result<ExitCode> {
         Command::Prune(args) => commands::prune::run(args),
         Command::Vip(args) => commands::vip::run(args),
         Command::Config(args) => commands::config::run(args),
+        Command::Confirm(args) => commands::confirm::run(args),
         Command::Forget(args) => commands::forget::run(args),
         Command::Keys(args) => commands::keys::run(args),
         Command::Switch(options) => serve(|| switch::run(options, &())),

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::config::{Connectionless, VipEdit, VipName};
+use crate::confirmation::{Confirmation, Review};
 use crate::log::{Abort, Move};
 use crate::problems::Problem;
 use crate::selector::Selector;
@@ -110,6 +111,13 @@ pub enum Request {
         switch: SwitchId,
         key: Option<String>,
     },
+    /// Says whether the tier waits for `Confirm`, and what the choices are.
+    Review,
+    /// Lets a tier go on that waits for the operator's word. Answers with the status.
+    Confirm {
+        confirmation: Confirmation,
+        key: Option<String>,
+    },
 }
 
 /// What a request to end flows came to.
@@ -152,10 +160,12 @@ impl Request {
             | Self::EditVip { key, .. }
             | Self::RemoveVip { key, .. }
             | Self::Kill { key, .. }
+            | Self::Confirm { key, .. }
             | Self::Forget { key, .. } => key.as_deref(),
             Self::DryRun(_)
             | Self::Operation(_)
             | Self::Upgrade
+            | Self::Review
             | Self::Vips
             | Self::Status
             | Self::History
@@ -175,6 +185,7 @@ pub enum Response {
     Plan(Plan),
     Vips(Vec<crate::config::VipStatus>),
     Upgrade(crate::format::Upgrade),
+    Review(Review),
     Status(Box<Status>),
     History(History),
     Slots(SlotMap),

@@ -7,6 +7,7 @@ pub mod backup;
 pub mod cancel;
 pub mod completions;
 pub mod config;
+pub mod confirm;
 pub mod down;
 pub mod flow;
 pub mod forget;

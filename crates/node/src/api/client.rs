@@ -11,6 +11,7 @@ use anyhow::{Context, anyhow, ensure};
 use ferry_wire::api::{Goal, History, OldTier, Operation, OperationId, Plan, Status};
 use ferry_wire::config::{Connectionless, TakenPorts};
 use ferry_wire::config_change::{STALE, refuse_harms};
+use ferry_wire::confirmation::{Confirmation, Review};
 use ferry_wire::format::Upgrade;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Purpose, Survey, Wanted};
@@ -312,6 +313,16 @@ impl Client {
     /// Takes a switch that is not running out of the table.
     pub fn forget(&self, switch: SwitchId) -> Result<Status, Error> {
         self.call(Method::POST, &format!("/v1/switches/{switch}/forget"), NO_BODY)
+    }
+
+    /// Whether the tier waits for [`Self::confirm`], and how a survivor's configuration differs from the log's.
+    pub fn review(&self) -> Result<Review, Error> {
+        self.call(Method::GET, "/v1/confirmation", NO_BODY)
+    }
+
+    /// Lets a tier go on that waits for the operator's word.
+    pub fn confirm(&self, confirmation: Confirmation) -> Result<Status, Error> {
+        self.call(Method::POST, "/v1/confirm", Some(&Confirmation { author: author(), ..confirmation }))
     }
 
     pub(super) fn call<T: DeserializeOwned>(

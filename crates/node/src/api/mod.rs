@@ -2,6 +2,7 @@
 
 mod auth;
 mod client;
+mod confirmation;
 mod crowding;
 mod endpoint;
 mod failure;

@@ -46,6 +46,7 @@ pub fn router(asker: Asker) -> Router {
         .route("/v1/history", get(history))
         .route("/v1/config", get(config).put(configure))
         .route("/v1/switches/{id}/forget", post(forget))
+        .merge(super::confirmation::router())
         .merge(keys::router())
         .merge(looking::router())
         .merge(tenants::router())
@@ -252,6 +253,7 @@ pub fn document() -> openapi::OpenApi {
         (status.to_owned(), response.build().into())
     });
     let mut document = Document::openapi()
+        .merge_from(super::confirmation::Document::openapi())
         .merge_from(keys::Document::openapi())
         .merge_from(looking::Document::openapi())
         .merge_from(tenants::Document::openapi())

@@ -45,6 +45,7 @@ pub fn decide(
         &Request::Kill { outcome: Some(killed), .. } => {
             return (receipts::of_kill(killed, cluster.table.format), Vec::new());
         }
+        Request::Confirm { confirmation, .. } => super::confirmation::decide(context, confirmation),
         Request::Forget { switch, .. } => forget(context, *switch),
         _ => unreachable!("what changes nothing has been answered"),
     };
