@@ -67,6 +67,8 @@ reasons! {
     PortQuota = "port_quota",
     /// Its tenant has tried to open more than its `max_new_flows_per_s`.
     RateQuota = "rate_quota",
+    /// It would open a NAT flow, and the NAT log's disk has stopped taking lines.
+    NatLogStalled = "nat_log_stalled",
     /// The slot's last owner died, and this could be one of its flows.
     Quarantine = "quarantine",
     /// TCP flags that make no sense together.

@@ -108,7 +108,7 @@ impl Export {
         let number = self.count(party.now, &patches);
         let configured = party.membership.table().configured;
         let roster = party.roster.clone();
-        (Transfer::FinalCopy { number, patches, lineages, configured, roster }, flows)
+        (Transfer::FinalCopy { number, patches, lineages, configured, roster, unlogged: Vec::new() }, flows)
     }
 
     /// Gives the next part its number.
