@@ -76,7 +76,7 @@ Six fresh seeds each at `d9a8c00`, on 32 idle cores, with twice the traffic that
 | `rescue-leader-killed` | 5 | 1.19 to 1.59 s, and once **5.07 s** | 142 to 191 ms | 2 to 7 ms | nothing |
 | `rescue-destination-killed` | 5 | 2.46 to 2.62 s | 148 to 200 ms | 2 to 50 ms, and once **53.7 ms** | nothing |
 
-`tools/overload/run` overloads the program that ships, with plain VXLAN: 400,000 packets a second for a worker that carried 275,000 to 303,000. In six runs of six it settled
+`tools/overload/run` (last in ad4df48b) overloads the program that ships, with plain VXLAN: 400,000 packets a second for a worker that carried 275,000 to 303,000. In six runs of six it settled
 within 0.23 s with no abort, and the latest packet took 85 to 112 ms. On a machine that was busy with other work, it failed twice at ordinary priority, with packets
 shed after the rescale and some unaccounted for; it did not yet count refusals or full sockets then. At 4.6 times capacity it failed too, with a packet at 272 ms.
 

@@ -55,7 +55,7 @@ Those two were not measured apart. Receiving is unchanged.
 With 15 shards there were more heavy threads than cores. Fewer shards also mean fewer next hops, and so longer runs. **The switch's figure is flattered**: the runner sends runs too, and
 loopback delivers them whole, which no real host's traffic would allow.
 
-`tools/packet-cost/run` has no such help. It sends 50,000 flows one datagram at a time from 256 source ports, and neither link coalesces or segments. In ns a packet:
+`tools/packet-cost/run` (last in ad4df48b) has no such help. It sends 50,000 flows one datagram at a time from 256 source ports, and neither link coalesces or segments. In ns a packet:
 
 | packets a second | the kernel's NAT | Ferry | of which receiving, switch, instance |
 | --- | --- | --- | --- |
