@@ -1,5 +1,6 @@
 +++
 status = "mended"
+mechanism = "Overload and floods"
 +++
 
 # copies-for-busy-worker: needless retransmits overflowed an overloaded worker's socket

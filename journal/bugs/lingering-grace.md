@@ -1,5 +1,6 @@
 +++
 status = "mended"
+mechanism = "Overload and floods"
 +++
 
 # lingering-grace: an overload soon after a long fault queued for too long
