@@ -1,4 +1,4 @@
-# The audit of docs/audit.md. Its options go in AUDIT, as in `make audit AUDIT="--duration 3m --seed 7"`.
+# The audit of audit/README.md. Its options go in AUDIT, as in `make audit AUDIT="--duration 3m --seed 7"`.
 .PHONY: audit audit-program audit-test
 
 audit-program:

@@ -1,4 +1,4 @@
-// The audit tests Ferry's promises from outside. docs/audit.md says how.
+// The audit tests Ferry's promises from outside. audit/README.md says how.
 package main
 
 import (

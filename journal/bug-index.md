@@ -286,6 +286,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-delays-others](bugs/backlog-delays-others.md): one switch's backlog delays the packets of switches that had no fault
 - [backlog-rate-quota](bugs/backlog-rate-quota.md): a tenant below its rate quota was refused after a stall, or after the quota was raised
 - [borrowed-overload](bugs/borrowed-overload.md): a destination's own packets were shed for its source's overload
+- [copies-for-busy-worker](bugs/copies-for-busy-worker.md): needless retransmits overflowed an overloaded worker's socket
 - [crowded-rescale](bugs/crowded-rescale.md) (**open**): a rescale on a machine whose cores are full sheds packets
 - [dead-handshakes](bugs/dead-handshakes.md): closed connections and abandoned handshakes filled a VIP's `max_flows`
 - [dead-switch-quota](bugs/dead-switch-quota.md): beside a dead switch, a tenant or a VIP with a limit was refused nearly everything
@@ -303,6 +304,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [late-answer](bugs/late-answer.md) (**open**): a move delays the packets for a next hop that is slow to answer an echo by half a second
 - [late-word](bugs/late-word.md): a switch sheds by a word that is older than it knows
 - [limit-creeps](bugs/limit-creeps.md): Every rescale let a full VIP go further past its `max_flows`
+- [lingering-grace](bugs/lingering-grace.md): an overload soon after a long fault queued for too long
 - [long-backlog](bugs/long-backlog.md): a backlog of over 4.8 s leaves faster than a network is asked to carry
 - [long-packet](bugs/long-packet.md): one long packet stops its slot for good on a path with a shallow queue
 - [many-switches](bugs/many-switches.md): an overload through many switches, or a steep one, delays packets by over 250 ms
@@ -529,8 +531,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Other
 
-- [copies-for-busy-worker](bugs/copies-for-busy-worker.md): needless retransmits overflowed an overloaded worker's socket
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
-- [lingering-grace](bugs/lingering-grace.md): an overload soon after a long fault queued for too long
 - [lost-at-vip](bugs/lost-at-vip.md) (**open**): audits lose a few UDP packets to a VIP, which no switch shed

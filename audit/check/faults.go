@@ -8,7 +8,7 @@ import (
 	"ferry/audit/record"
 )
 
-// The documents' figures, and "The edges of a fault" in docs/scenarios.md.
+// The documents' figures, and "The edges of a fault" in crates/lab/README.md.
 const (
 	maxPause    = 50 * time.Millisecond
 	heirsWithin = 5 * time.Second

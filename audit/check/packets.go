@@ -69,7 +69,7 @@ func (c *checker) inside(p *packet, f *flow) span {
 	}
 }
 
-// excuse is stricter than docs/scenarios.md: since a switch keeps each packet, an owner that is frozen or cut off excuses
+// excuse is stricter than crates/lab/README.md: since a switch keeps each packet, an owner that is frozen or cut off excuses
 // no loss unless it dies of it.
 func (c *checker) excuse(p *packet, f *flow, inside span) string {
 	switch s := &c.slots[f.slot]; {

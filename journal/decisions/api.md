@@ -21,7 +21,7 @@ did find three endpoints that answer 400 to what the OpenAPI document allows: th
 ## A leader that has been replaced
 
 At first the leader answered from its ledger at once, if it had written within 700 ms. We took that for a harmless hint, since every
-change still had to win a write. The [audit](../../docs/audit.md) showed otherwise, once in some 9,000 operations: a leader was frozen
+change still had to win a write. The [audit](../../audit/README.md) showed otherwise, once in some 9,000 operations: a leader was frozen
 with a write out, and when it woke, the answer to that write told it that it had *just* written. It then called an operation running
 that its successor had finished. Refusals had the same fault, and so had the answer "that is already the configuration".
 

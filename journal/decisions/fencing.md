@@ -77,7 +77,7 @@ vote is still needed, or a leader that was itself cut off would fence everyone.
 
 ## Flows that were moved to the doomed
 
-The [audit](../../docs/audit.md) cut an instance off for 1.88 s. The leader kept retrying its moves, and 10 ms after the cut ended two of them
+The [audit](../../audit/README.md) cut an instance off for 1.88 s. The leader kept retrying its moves, and 10 ms after the cut ended two of them
 went through, on the last of the instance's lease. The switches' reports were a quarter of a second old, so it was then fenced, and the flows
 of two healthy instances died with it. A destination already refused a move if it had no lease, but a fence can come before the lease is out.
 

@@ -18,7 +18,7 @@ trapped. Traps are set 50 ms ahead of `after`, since an operation often begins a
 **Excuses follow the packet's own path.** The easy rule, that anything lost near a fault is excused, would hide the bugs that
 matter: a lost packet of a slot that the dead worker had already released, or of a healthy slot behind it in a queue. So the judge
 rebuilds each slot's owners from the releases and the log, and each switch's view from the tables that it applied. Two margins
-could not be avoided, and [scenarios.md](../../docs/scenarios.md#the-edges-of-a-fault) gives them: packets already inside when a
+could not be avoided, and [scenarios.md](../../crates/lab/README.md#the-edges-of-a-fault) gives them: packets already inside when a
 fault strikes, and the backlog after it is mended.
 
 **A second look at the margins.** Read against those rules, four excuses were wider than they had to be, and are gone: any loss in

@@ -74,7 +74,7 @@ These tests kill processes and do not drop unsynced writes, so for a true power 
 
 ## Two that copied from a leader with no followers
 
-The [audit](../../docs/audit.md) twice found the log down for 5.5 s after all three members were back. Two had been killed while the
+The [audit](../../audit/README.md) twice found the log down for 5.5 s after all three members were back. Two had been killed while the
 third was frozen. It woke believing that it led, each of the two saw the other about to vote, and so both chose to copy from it.
 That took 3 s to fail, and the next look for a leader took 2 s more. The audit had shown us this before, and we had put it down to a slow start.
 

@@ -1,7 +1,7 @@
 # One scenario on many hosts
 
 On one machine the runner has one clock, starts every process and causes every fault. On many it has none of these.
-[scenarios.md](../../docs/scenarios.md#on-many-hosts) says how such a run is made. One host, the *director*, takes the steps and
+[scenarios.md](../../crates/lab/README.md#on-many-hosts) says how such a run is made. One host, the *director*, takes the steps and
 judges the run.
 
 ## Decisions

@@ -1,6 +1,6 @@
 # A worker that the leader can neither reach nor fence
 
-The switches keep a worker leased when it is cut off from the coordinators. That is on purpose, but the [audit](../../docs/audit.md)
+The switches keep a worker leased when it is cut off from the coordinators. That is on purpose, but the [audit](../../audit/README.md)
 found two things that such a worker needed to hear, and could not, and mending them showed a third. Each is now a scripted race, which failed before its fix.
 
 ## The question that closes a move

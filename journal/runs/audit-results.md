@@ -1,6 +1,6 @@
 # The audit's results
 
-Runs of [the audit](../../docs/audit.md) since efad086, and of the suites beside it. [The ledger](audit-runs.md) has the older ones.
+Runs of [the audit](../../audit/README.md) since efad086, and of the suites beside it. [The ledger](audit-runs.md) has the older ones.
 
 ## The result
 
@@ -157,7 +157,7 @@ Each of the 27 "lost" packets and 12 "late successors" was refused, but after 64
 - Seed 287418 reports **two flows remapped and wrongly reset, and that is the audit's error.** Each had sent only a SYN when its owner was killed. The client was seconds behind with its reading, and so sent the SYN again.
   The successor opened a flow for that, [as it must](../../docs/design/after-failover.md#tcp), and reset the server's answer to the first. No answer to either SYN left the tier, so the client had no connection to be remapped.
   The checker allowed this only for a connection that was established, and now has a rule for a handshake too. Judged again, the record has no remap and no wrong reset. It still fails for its 89 losses.
-  A second reader then [narrowed that rule](../../docs/audit.md#can-it-fail). This record was not judged again after that.
+  A second reader then [narrowed that rule](../../audit/README.md#can-it-fail). This record was not judged again after that.
 - Seed 569748 **lost 309 packets in silence:** about 60% of what one switch got for one instance in the 200 ms after that switch woke from a freeze of 3.9 s. That instance waited for a core in nine tenths of that time. So they were most likely [shed](../bugs/stall-sheds.md).
 - The other 113 "lost" packets and the "late successor" were refused, up to 438 ms later than the faults on their path allow. All but 14 ms of that was a stall or [a wait for a core](../bugs/core-wait.md).
 

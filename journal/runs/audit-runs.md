@@ -1,6 +1,6 @@
 # The audit's ledger
 
-The earlier runs of [the audit](../../docs/audit.md), and what they found. [Judging from outside](../decisions/audit.md) has the reasons for its rules,
+The earlier runs of [the audit](../../audit/README.md), and what they found. [Judging from outside](../decisions/audit.md) has the reasons for its rules,
 and [some more runs](../decisions/audit.md#after-histories-voters-markers-and-shedding).
 
 ## Beside the audit, at efad086
@@ -133,7 +133,7 @@ The commit tested is **d8808e3**, in [sixteen runs](#runs) on virtual machines: 
 
 ## Runs
 
-All are of d8808e3, with fresh seeds. Faults are at random, unless they are [aimed](../../docs/audit.md#how-it-works) at the release or at the leader. *Stalled* is the
+All are of d8808e3, with fresh seeds. Faults are at random, unless they are [aimed](../../audit/README.md#how-it-works) at the release or at the leader. *Stalled* is the
 share of the run in which some core was. The longest delay leaves out stalls, and packets that the checker knew to have a fault on their path.
 
 | where | seed | minutes | operations | faults | packets | stalled | longest delay | verdict |

@@ -7,9 +7,44 @@ runs, failed ones too. `make bench` repeats the main ones, and `make evening` ru
 
 The names are those of [scenarios](../../scenarios). `harborline` is the large tier that Ferry is sized for, with 200 switches and 12 million
 flows, and `eighth` is an eighth of it. A *pause* is the time for which a moving slot is not served. A packet's *delay* is seen from outside,
-and is *quiet* if no operation is running. [scenarios.md](../../docs/scenarios.md#the-report) defines each figure.
+and is *quiet* if no operation is running. [scenarios.md](../../crates/lab/README.md#the-report) defines each figure.
 
 Both scenarios use edge bundles. Real hosts send [plain VXLAN](#plain-vxlan), which costs more.
+
+## fa8572a1 against 8a53ebb8
+
+The two alternated three times on 32 virtual AMD EPYC cores (family 25). `fa8572a1`, which has format 7, had these longest pauses, in ms: 1.11/1.38/1.25 in `eighth`, 32/14/32 in `harborline-half`, 40/42/39 in `harborline`
+and 61/70/62 in `harborline-udp`. It passed 3, 1, 0 and 0 runs of three. Its median CPU in `harborline` was 0.90 of the release's, which missed the target of 0.5.
+The figures for plain VXLAN beside the kernel's NAT were then of `96e2c200`.
+
+| `fa8572a1` | `eighth` | `harborline-half` | `harborline` | `harborline-udp` |
+|---|---|---|---|---|
+| seed, less 1799431000 | 226/506/778 | 249/529/800 | 290/567/839 | 342/616/888 |
+| Mpps carried | 3.25 | 12.5 | 16.4/18.6/18.4 | 4.0/4.9/4.9 |
+| instance ns/packet | 584/531/545 | 933/791/882 | 755/655/662 | 2902/2337/2245 |
+| switch ns/packet | 343/287/291 | 604/560/599 | 448/390/395 | 3139/2460/2435 |
+| bytes/flow | 191/186/191 | 171/171/172 | 180/184/183 | 155/151/148 |
+| scale's p99 delay | 1.9/2.0/2.0 | 57/15/31 | 10226/8657/9177 | 6686/3213/500 |
+| scale's longest delay | 3.2/3.3/3.3 | 121/47/103 | 11142/9421/9952 | 7012/3530/784 |
+| packets shed | 0 | 0 | 14389/5/0 | 7304869/3642844/2231355 |
+
+| `8a53ebb8` | `eighth` | `harborline-half` | `harborline` |
+|---|---|---|---|
+| seed, likewise | 102/393/664 | 125/415/686 | 164/452/724 |
+| verdict | all pass | all fail | all invalid |
+| Mpps | 3.25 | 12.5 | 15.9/18.0/18.6 |
+| instance ns/packet | 594/533/521 | 908/838/826 | 886/762/732 |
+| switch ns/packet | 374/341/335 | 637/600/601 | 451/407/395 |
+| bytes/flow | 189/189/187 | 166/164/163 | 249/229/232 |
+| scale's p99 delay | 1.7/1.6/1.8 | 15/14/16 | 11274/9706/8657 |
+| scale's longest delay | 3.4/3.0/3.7 | 69/57/69 | 12529/10388/9492 |
+| packets shed | 0 | 0 | 376765/167024/144527 |
+| longest pause | 0.93/1.42/1.04 | 26/18/19 | 54/45/44 |
+| quiet p99 | 1.5 | 6.8/5.5/5.3 | 1213/8657/7999 |
+| slowest operation, s | 0.19/0.20/0.21 | 4.0/3.0/3.0 | 13/7.2/7.8 |
+
+**`harborline-half` scales more slowly now, twice with longer delays.** No run lost a packet that was not shed, or doubled, reordered or remapped one.
+The hypervisor stole 19 s in the first turn (the release's: 10), and under 2 afterwards.
 
 ## Against the last release
 
@@ -294,7 +329,7 @@ Ports were held down for 2 s, and `harborline-*` and `tenfold` had a `linger` of
 | [`tenfold`](../decisions/ten-times.md) | slowest operation, with 1,640 processes at 50,000 packets a second | 0.71 s | 5 s | met |
 
 The plots are from that machine too. The first was recorded with that table, in `0337cf57`, and is of the slowest of five runs; in its spikes outside the operations the traffic generator is late as well.
-For real machines see [many-hosts](../decisions/many-hosts.md) and [the audit](../../docs/audit.md).
+For real machines see [many-hosts](../decisions/many-hosts.md) and [the audit](../../audit/README.md).
 
 ![Delay over time, through each rescale](delay.svg)
 

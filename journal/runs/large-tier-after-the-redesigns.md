@@ -2,7 +2,7 @@
 
 At 2d9b32af a packet of `harborline-half` cost two to three times what it did at 8a53ebb8, and millions were shed. This page records the search for the causes.
 
-The processor time has since been [mended](../decisions/packet-cost.md). [At fa8572a1](../../docs/performance.md#against-the-last-release) a packet costs about what it did at 8a53ebb8, and three runs shed nothing.
+The processor time has since been [mended](../decisions/packet-cost.md). [At fa8572a1](earlier-performance.md#fa8572a1-against-8a53ebb8) a packet costs about what it did at 8a53ebb8, and three runs shed nothing.
 **Its scales are still slower, and two of those runs failed on delay.**
 
 ## How it showed

@@ -22,7 +22,7 @@ The runner now counts datagrams at both ends of both ways of the edge (4484e52).
 
 Of the 36 runs below that got under way, six lost packets. **In each of the six, datagrams were missing between the traffic and the tier**: 338 on the way in for one, and 26 to 1,757 on the way out for the others. In the other 30 none was missing.
 In all 36 the instances processed exactly as many packets as the switches accepted, no socket overflowed, and no instance died. In each of the six some packet also took 0.4 to 1.1 s, so the tunnel probably drops when it has stalled.
-Nothing resends there, so such a run says nothing of promise 3, and [is now invalid](../../docs/scenarios.md#on-many-hosts). One that also has another violation still fails.
+Nothing resends there, so such a run says nothing of promise 3, and [is now invalid](../../crates/lab/README.md#on-many-hosts). One that also has another violation still fails.
 
 That rule was too loose at first, and the runs below were judged by it. One missing datagram covered any loss, and a pause that was too long did not count as a violation, so seed 66 was invalid with one of 65 ms.
 Now the missing datagrams must be enough to hold what was lost, and any other reason to fail a run fails it.

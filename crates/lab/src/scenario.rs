@@ -1,6 +1,6 @@
 //! What a scenario file says: the tier, the traffic that reaches it, and what happens to it when.
 //!
-//! The format is described in `docs/scenarios.md`.
+//! The format is described in `crates/lab/README.md`.
 
 mod read;
 #[cfg(test)]

@@ -1,4 +1,4 @@
-"""The audit of docs/audit.md, on a fresh seed: random faults, up to three at once, during random operations."""
+"""The audit of audit/README.md, on a fresh seed: random faults, up to three at once, during random operations."""
 
 import os
 import random

@@ -7,7 +7,7 @@ from .runner import BROKEN, HELD
 from .tier import ROOT
 from .verdicts import ALONE, CASES
 
-PAGE, AUDITS = ROOT / "docs/promises.md", ROOT / "docs/audit.md"
+PAGE = ROOT / "docs/promises.md"
 PAST_RUNS, PAST_AUDITS = ROOT / "journal/runs/promise-runs.md", ROOT / "journal/runs/audit-results.md"
 ROW = re.compile(r"(?m)^(\| ([BDN]\d+) \|.*\| )([^|]*) \|$")
 CASES_CELL = re.compile(r"[^|]*\| $")
@@ -119,8 +119,6 @@ def record_audits(results, commit):
 
     audits = [result for name, result in results.items() if name.startswith("audit:")]
     lines = [line(commit, result.first_line, f"{result.stolen:.1%}", verdict(result)) for result in audits]
-    heading = [line("commit", "run", "stolen", "verdict"), line(*["---"] * 4)]
-    AUDITS.write_text(between(AUDITS.read_text(), "latest", heading + lines))
     PAST_AUDITS.write_text(between(PAST_AUDITS.read_text(), "runs", lines, keep=True))
 
 

@@ -15,7 +15,7 @@ use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 #[derive(clap::Args)]
 #[group(id = "input")]
 pub struct Args {
-    /// A scenario file, as docs/scenarios.md describes it.
+    /// A scenario file, as crates/lab/README.md describes it.
     scenario: PathBuf,
     /// Use this seed instead of the scenario's.
     #[arg(long)]

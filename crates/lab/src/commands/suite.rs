@@ -20,7 +20,7 @@ use super::run::{EXIT_CODES, exit_code};
 #[derive(clap::Args)]
 #[command(after_help = EXIT_CODES)]
 pub struct Args {
-    /// Scenario files, as docs/scenarios.md describes them.
+    /// Scenario files, as crates/lab/README.md describes them.
     #[arg(required = true)]
     scenarios: Vec<PathBuf>,
     /// Run each scenario on this many fresh seeds, instead of once on its own.
