@@ -16,6 +16,9 @@ The leader adds up the workers' reports, and tells them which tenants are at the
 Two other rules were weighed, by reasoning alone. A margin in proportion to a worker's slots only slows the ratchet: each new division of the slots still leaves some worker
 below its allowance, and nothing lowers the others. To refuse a listed tenant outright would refuse one that has just closed all its connections, for the two seconds that the list lags.
 
+The first version took a tenant off the list as soon as the sum was below its quota, scaled by the slots that the log gave each worker. On real processes the count then rose from 1,098 to 1,144 in one
+of twenty rescales, most likely because a source reports after its release and before the flip. Workers now say how many slots they have, and while slots move a tenant stays listed down to three quarters of its quota.
+
 ## Cost
 One small message a second to each worker. A tenant that first reaches its quota in mid-rescale can still fill the margins of those two seconds, once.
 

@@ -29,7 +29,7 @@ pub struct TenantCensus {
 }
 
 impl TenantCensus {
-    fn counts(&mut self, report: &[Usage], fullest_slots: Vec<(TenantId, u8)>) -> Counts {
+    fn counts(&mut self, slots: u32, report: &[Usage], fullest_slots: Vec<(TenantId, u8)>) -> Counts {
         for usage in report.iter().filter(|usage| usage.refused > 0) {
             *self.unreported.entry(usage.tenant).or_default() += u64::from(usage.refused);
         }
@@ -37,7 +37,7 @@ impl TenantCensus {
             self.unlogged.extend(std::mem::take(&mut self.unreported));
             self.number += 1;
         }
-        Counts { fullest_slots, number: self.number, refusals: self.unlogged.clone() }
+        Counts { slots, fullest_slots, number: self.number, refusals: self.unlogged.clone() }
     }
 }
 
@@ -79,7 +79,7 @@ impl Life<'_> {
             let report = cx.quotas.take_report();
             census.report_at = self.now + GAP_PER_TENANT * report.len() as u32;
             let counts = (self.membership.table().format >= FORMAT_9)
-                .then(|| census.counts(&report, cx.quotas.fullest_slots()));
+                .then(|| census.counts(slots.count() as u32, &report, cx.quotas.fullest_slots()));
             self.membership.tell_leader(News::Tenants(report));
             counts.into_iter().for_each(|counts| self.membership.tell_leader(News::TenantCounts(counts)));
         }

@@ -108,3 +108,15 @@ fn a_dead_spare_is_to_be_started_and_only_a_running_one_to_be_filled() {
     assert_eq!(problem(script.wait(s(10)), "instance"), None);
     assert!(problem(script, "back-off").unwrap().message.contains("`ferry fill`"));
 }
+
+#[test]
+fn a_tenant_that_has_closed_its_connections_gets_its_quota_again_at_a_new_worker() {
+    let script = &mut with_quota(16, 24);
+    try_in(script.wait(s(1)), 0..8);
+    assert_eq!(acme(script.wait(s(3))).ports_used, 24);
+    script.world.traffic.flows().into_iter().for_each(|flow| script.world.traffic.close(flow));
+    script.wait(ms(100)).begin(Goal::Drain(ferry_wire::InstanceId(0)));
+    assert_eq!(acme(script.wait(s(15))).ports_used, 0);
+    try_in(script, 8..16);
+    assert_eq!(acme(script.wait(s(3))).ports_used, 24);
+}

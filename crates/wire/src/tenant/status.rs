@@ -20,6 +20,8 @@ pub struct Usage {
 /// What a worker reports beside each tenant's [`Usage`]. Since format 9.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
+    /// How many slots the worker has.
+    pub slots: u32,
     /// For each tenant that uses addresses of its own, the percentage of their ports that it has in its fullest slot.
     #[serde(with = "crate::fixed")]
     pub fullest_slots: Vec<(TenantId, u8)>,

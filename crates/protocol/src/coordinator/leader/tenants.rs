@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::Record;
+use ferry_wire::table::Version;
 use ferry_wire::tenant::{Counts, Named, Refusals, TenantStatus, Totals, Usage};
 use ferry_wire::{Owner, TenantId, Time};
 
@@ -34,8 +35,8 @@ pub struct TenantUsage {
 struct Report {
     usage: Vec<Usage>,
     counts: Option<Counts>,
-    /// How many slots the worker had.
-    slots: u32,
+    /// The version in which a slot had last changed hands when it came. None while moves were open.
+    placed: Option<Version>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -52,7 +53,8 @@ impl TenantUsage {
                 .add(usage.iter().filter(|it| it.refused > 0).map(|it| (it.tenant, it.refused.into())));
         }
         let report = self.reports.entry(from).or_default();
-        (report.usage, report.slots) = (usage.to_vec(), cluster.holdings.get(&from).copied().unwrap_or(0));
+        report.usage = usage.to_vec();
+        report.placed = cluster.moves.is_empty().then_some(cluster.placed);
         self.has_news = true;
     }
 
@@ -104,17 +106,24 @@ impl TenantUsage {
         }
     }
 
-    /// Workers report at different times, so a slot that has just moved may be in two reports or in none. A tenant is therefore
-    /// put on the list, or taken off it, only when the reports cover as many slots as the tier has, or when the sum is clear
-    /// of the quota whether or not it is scaled to that many.
+    /// Workers report at different times, so a slot that has just moved may be in two reports or in none. The sum is then scaled
+    /// to the tier's number of slots. That is only an estimate, so a tenant stays on the list until it is well below its quota.
     fn find_those_at_quota(&mut self, cluster: &ClusterState) {
-        let covered: u64 = self.reports.values().map(|report| u64::from(report.slots)).sum();
         let slots = u64::from(cluster.table.config.slots);
+        let counts = self.reports.values().filter_map(|report| report.counts.as_ref());
+        let covered: u64 = counts.map(|counts| u64::from(counts.slots)).sum();
+        if covered < slots.div_ceil(2) {
+            return;
+        }
+        let is_exact = covered == slots && self.reports.values().all(|it| it.placed == Some(cluster.placed));
         let listed = BTreeSet::from_iter(self.at_quota.drain(..));
         let at_quota = cluster.table.config.tenants.iter().filter_map(|named| {
-            let (quota, ports) = (named.tenant.max_ports?, self.sums.get(&named.id).map_or(0, |it| it.ports));
-            let [summed, scaled] = [ports >= quota.into(), ports * slots >= u64::from(quota) * covered];
-            let is_at_quota = if summed == scaled { summed } else { listed.contains(&(named.id, quota)) };
+            let (quota, sum) = (named.tenant.max_ports?, self.sums.get(&named.id).map_or(0, |it| it.ports));
+            let scaled = sum * slots / covered;
+            let is_at_quota = match listed.contains(&(named.id, quota)) && !is_exact {
+                true => sum.max(scaled) >= u64::from(quota) * 3 / 4,
+                false => sum.min(scaled) >= quota.into(),
+            };
             is_at_quota.then_some((named.id, quota))
         });
         self.at_quota = at_quota.collect();
