@@ -7,6 +7,7 @@ mod installed;
 mod lifetime;
 mod narrow;
 mod next_hops;
+mod offload;
 mod operating;
 mod real_apps;
 mod rig;

@@ -14,6 +14,11 @@ pub const MAX_WINDOW_SCALE: u8 = 14;
 const OPTION_PADDING: u8 = 1;
 const OPTION_MSS: u8 = 2;
 const OPTION_WINDOW_SCALE: u8 = 3;
+/// MD5 (RFC 2385) and TCP-AO (RFC 5925).
+const OPTIONS_OF_SIGNATURES: [u8; 2] = [19, 29];
+const OPTIONS_OF_ACCURATE_ECN: [u8; 2] = [172, 174];
+/// The flag AE, which shares a byte with the header's length.
+const ACCURATE_ECN: u8 = 1;
 
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout)]
 #[repr(C)]
@@ -40,6 +45,7 @@ impl Flags {
     pub const RST: Self = Self(0x04);
     pub const PSH: Self = Self(0x08);
     pub const ACK: Self = Self(0x10);
+    pub const URG: Self = Self(0x20);
     pub const CWR: Self = Self(0x80);
 
     /// Whether any of `flags` is set.
@@ -74,6 +80,20 @@ impl Header {
         let flags = u32::from(self.flags.any(Flags::SYN)) + u32::from(self.flags.any(Flags::FIN));
         self.sequence.get().wrapping_add(data.len() as u32).wrapping_add(flags)
     }
+
+    /// Whether its data means the same in several segments. A SYN's does not, and a signature covers all of it.
+    pub fn may_be_cut(&self, options: &[u8]) -> bool {
+        !self.flags.any(Flags::SYN | Flags::RST) && !has_any_option(options, OPTIONS_OF_SIGNATURES)
+    }
+
+    /// Whether it shows that its sender uses accurate ECN, in which CWR is a bit of a counter.
+    pub fn has_accurate_ecn(&self, options: &[u8]) -> bool {
+        self.data_offset & ACCURATE_ECN != 0 || has_any_option(options, OPTIONS_OF_ACCURATE_ECN)
+    }
+}
+
+fn has_any_option(options: &[u8], kinds: [u8; 2]) -> bool {
+    ipv4::options(options).any(|(kind, _)| kinds.contains(&kind))
 }
 
 /// The window scale that a SYN's options offer.

@@ -3,9 +3,9 @@
 //! It copies congestion marks from the outer header to the packets inside, and finishes the packets that a sender left
 //! to a network card. Nearly every datagram needs neither, and is passed on without being copied.
 
-use ferry_wire::edge::{self, VXLAN_OVERHEAD};
+use ferry_wire::edge::{self, BUNDLE_HEADER, BUNDLED_OVERHEAD, VXLAN_OVERHEAD};
 use ferry_wire::packet::ecn::Ecn;
-use ferry_wire::packet::{ip, offload};
+use ferry_wire::packet::offload;
 
 /// What the edge socket has read in one buffer.
 pub(super) struct Received<'a> {
@@ -25,7 +25,7 @@ pub(super) enum Ready<'received, 'scratch> {
 #[inline]
 pub(super) fn decapsulate<'a>(received: Received<'a>, mut deliver: impl FnMut(Ready<'a, '_>)) -> u64 {
     let Received { bytes, segment_bytes, outer } = received;
-    if bytes.len() > segment_bytes && is_one_packet(bytes) {
+    if bytes.len() > segment_bytes && edge::vxlan_packet(bytes).is_some_and(offload::is_one_packet) {
         // The sender asked for UDP segmentation inside the tunnel, so the size is that of the inner datagrams' data.
         return rewrite(bytes, Some(segment_bytes), outer, &mut |it| deliver(Ready::Rewritten(it)));
     }
@@ -44,12 +44,8 @@ pub(super) fn decapsulate<'a>(received: Received<'a>, mut deliver: impl FnMut(Re
     }
 }
 
-fn is_one_packet(bytes: &[u8]) -> bool {
-    let packet = edge::vxlan_packet(bytes).and_then(|packet| ip::split(packet).ok());
-    packet.is_some_and(|(ip, ..)| VXLAN_OVERHEAD + ip.total_bytes() == bytes.len())
-}
-
-/// Delivers each packet in a VXLAN datagram of its own.
+/// Changes nothing but the packets. The state machine must see the sender's own framing, since it tells customers apart by
+/// a frame's source, and has other rules for bundles.
 #[cold]
 fn rewrite(
     datagram: &[u8],
@@ -57,33 +53,45 @@ fn rewrite(
     outer: Ecn,
     deliver: &mut dyn FnMut(&[u8]),
 ) -> u64 {
-    if edge::packets(datagram).any(|packet| packet.is_err()) {
+    let Some(packet) = edge::vxlan_packet(datagram) else { return mark_bundle(datagram, outer, deliver) };
+    let (mut frame, mut dropped) = (datagram[..VXLAN_OVERHEAD].to_vec(), 0);
+    offload::finish(packet, udp_segment_bytes, |packet| {
+        frame.truncate(VXLAN_OVERHEAD);
+        frame.extend_from_slice(packet);
+        if outer.decapsulate(&mut frame[VXLAN_OVERHEAD..]) {
+            deliver(&frame);
+        } else {
+            dropped += 1;
+        }
+    });
+    dropped
+}
+
+/// What is no bundle passes as it is, and so does the end of one that is cut short.
+fn mark_bundle(datagram: &[u8], outer: Ecn, deliver: &mut dyn FnMut(&[u8])) -> u64 {
+    let Some(mut rest) = datagram.strip_prefix(&BUNDLE_HEADER) else {
         deliver(datagram);
         return 0;
-    }
-    let (mut single, mut dropped) = (Vec::new(), 0);
+    };
+    let (mut bundle, mut dropped) = (BUNDLE_HEADER.to_vec(), 0);
     for (vni, packet) in edge::packets(datagram).flatten() {
-        let mut emit = |packet: &[u8]| {
-            single.clear();
-            edge::write_vxlan(&mut single, vni, edge::GATEWAY_MAC, packet);
-            if outer.decapsulate(&mut single[VXLAN_OVERHEAD..]) {
-                deliver(&single);
-            } else {
-                dropped += 1;
-            }
-        };
-        if offload::is_unfinished(packet) {
-            offload::finish(packet, udp_segment_bytes, emit);
-        } else {
-            emit(packet);
+        let start = bundle.len();
+        edge::write_bundled(&mut bundle, vni, packet);
+        rest = &rest[bundle.len() - start..];
+        if !outer.decapsulate(&mut bundle[start + BUNDLED_OVERHEAD..]) {
+            bundle.truncate(start);
+            dropped += 1;
         }
     }
+    bundle.extend_from_slice(rest);
+    deliver(&bundle);
     dropped
 }
 
 #[cfg(test)]
 mod tests {
     use etherparse::{IpEcn, IpHeaders, Ipv4Header, PacketBuilder, SlicedPacket, TransportSlice};
+    use ferry_wire::packet::ip;
 
     use super::*;
 
@@ -107,13 +115,18 @@ mod tests {
         packet
     }
 
-    fn delivered(bytes: &[u8], segment_bytes: usize, outer: u8) -> Vec<Vec<u8>> {
-        let mut packets = Vec::new();
+    fn datagrams(bytes: &[u8], segment_bytes: usize, outer: u8) -> Vec<Vec<u8>> {
+        let mut datagrams = Vec::new();
         decapsulate(Received { bytes, segment_bytes, outer: Ecn::of(outer) }, |ready| {
             let (Ready::Unchanged(datagram) | Ready::Rewritten(datagram)) = ready;
-            packets.extend(edge::packets(datagram).map(|packet| packet.unwrap().1.to_vec()));
+            datagrams.push(datagram.to_vec());
         });
-        packets
+        datagrams
+    }
+
+    fn delivered(bytes: &[u8], segment_bytes: usize, outer: u8) -> Vec<Vec<u8>> {
+        let datagrams = datagrams(bytes, segment_bytes, outer);
+        datagrams.iter().flat_map(|it| edge::packets(it)).map(|packet| packet.unwrap().1.to_vec()).collect()
     }
 
     fn vxlan(packet: &[u8]) -> Vec<u8> {
@@ -141,6 +154,30 @@ mod tests {
             assert_eq!(delivered(&bundle, bundle.len(), outer as u8), expected);
             assert_eq!(delivered(&run, run.len() / 4, outer as u8), expected);
         }
+    }
+
+    #[test]
+    fn a_rewritten_frame_keeps_its_senders_header() {
+        let large = unfinished(udp(2, &[7; 300]), 6);
+        for (packet, segment_bytes, outer, count) in
+            [(&udp(2, b"x"), 999, 1, 1), (&udp(2, b"x"), 999, 3, 1), (&large, 999, 0, 1), (&large, 100, 3, 3)]
+        {
+            let mut frame = vxlan(packet);
+            frame[14..20].copy_from_slice(&[2, 0, 0, 0, 0, 7]);
+            let datagrams = datagrams(&frame, segment_bytes, outer);
+            let headers = Vec::from_iter(datagrams.iter().map(|it| &it[..VXLAN_OVERHEAD]));
+            assert_eq!(headers, vec![&frame[..VXLAN_OVERHEAD]; count]);
+        }
+    }
+
+    #[test]
+    fn a_marked_bundle_stays_a_bundle_with_its_whole_vnis_and_its_broken_end() {
+        let bundle = |marks: &[u8]| {
+            let mut bundle = BUNDLE_HEADER.to_vec();
+            marks.iter().for_each(|&ecn| edge::write_bundled(&mut bundle, 1 << 24 | 1, &udp(ecn, b"x")));
+            [bundle, vec![0, 99, 0, 0, 0, 1, 0x45]].concat()
+        };
+        assert_eq!(datagrams(&bundle(&[2, 0, 1]), 999, 3), [bundle(&[3, 3])]);
     }
 
     #[test]

@@ -1,0 +1,37 @@
+//! The tier between Linux hosts that keep their default offloads. `tools/offload-cases` has the cases.
+
+use std::process::Command;
+
+use crate::rig::{FERRY, take_turn};
+
+fn passes(case: &str) {
+    let _turn = take_turn();
+    let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/offload-cases"));
+    let run = script.arg(case).env("FERRY", FERRY).output().unwrap();
+    assert!(run.status.success(), "{case}: {}", String::from_utf8_lossy(&run.stderr));
+}
+
+#[test]
+fn a_removed_tenant_is_refused_though_its_frames_are_finished_or_marked() {
+    passes("removed-tenant");
+}
+
+#[test]
+fn a_stream_with_urgent_data_keeps_its_bytes() {
+    passes("urgent-data");
+}
+
+#[test]
+fn a_syn_with_much_data_arrives_whole() {
+    passes("fast-open");
+}
+
+#[test]
+fn a_hosts_own_overlay_carries_tcp_and_udp() {
+    passes("nested-overlay");
+}
+
+#[test]
+fn packets_of_big_tcp_are_cut_like_any_other() {
+    passes("big-tcp");
+}
