@@ -181,6 +181,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## Formats and upgrades
 
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
+- [unmended-in-format-7](bugs/unmended-in-format-7.md): several fixes that keep customers apart need the new build or format 8
 
 ## Keys and trust
 
@@ -439,7 +440,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [status-misses-absence](bugs/status-misses-absence.md): the status overlooked what was not there
 - [tenant-arp](bugs/tenant-arp.md): a named tenant's Linux host cannot find its gateway
 - [uncounted-refusals](bugs/uncounted-refusals.md): a tenant's count of refusals was false
-- [unmended-in-format-7](bugs/unmended-in-format-7.md) (**open**): several fixes that keep customers apart need the new build or format 8
 - [unpaired-early](bugs/unpaired-early.md) (**open**): a host gets another address while its own has ports left
 - [vip-same-network](bugs/vip-same-network.md): a removed VIP's waiting packets reached its successor in the same network
 

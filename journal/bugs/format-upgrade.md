@@ -23,7 +23,7 @@ Control messages and log records are about four times as long. A patch is one by
 
 ## Tests
 - `every_node_is_upgraded_rolled_back_and_upgraded_again_under_load` in `crates/lab/tests/scenarios.rs`
-- `the_disks_of_format_6_are_migrated_and_the_tier_comes_back_at_its_size` in `crates/ferry/tests/commands/upgrade.rs`
+- `the_disks_of_every_release_open_and_the_tier_comes_back_at_its_size` in `crates/ferry/tests/commands/upgrade.rs`
 
 ## Review
 Found by the check from outside. A review agreed that it is open: in that case the old program and systemd make the stop, and the new one cannot refuse it. The runbook now rolls only if its dry run has passed.

@@ -20,12 +20,25 @@ pub const VERSION: u8 = FORMAT_9 + cfg!(feature = "next-format") as u8;
 /// What came with this format is used only while `table.format` is at least this.
 pub const FORMAT_9: u8 = 9;
 
-/// The first format with tagged fields. No build speaks an earlier one together with a later one.
+/// The first format with tagged fields. No node of this build works in it, but stored logs and backups are replayed in it.
 pub const FIRST_TAGGED: u8 = ENCODING;
 
 /// The formats that this build speaks.
-pub const FORMATS: Formats =
-    Formats { oldest: if VERSION > FORMAT_9 { VERSION - 1 } else { FIRST_TAGGED }, newest: VERSION };
+pub const FORMATS: Formats = Formats { oldest: VERSION - 1, newest: VERSION };
+
+/// How a running tier gets from a format that this build no longer speaks to this build.
+pub fn step_from(format: u8) -> &'static str {
+    match format {
+        ..FIRST_TAGGED => {
+            "no upgrade keeps connections from a format before 7. Stop the whole tier, and start it with this build"
+        }
+        FIRST_TAGGED => {
+            "to keep its connections, run release ad4df48b on every node, and that release's `ferry upgrade finalize`, \
+             before this build. Or stop the whole tier, and start it with this build"
+        }
+        _ => "upgrade by one release at a time, and run `ferry upgrade finalize` after each",
+    }
+}
 
 /// The formats that a build speaks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -43,13 +56,10 @@ impl Formats {
     pub fn check(self, active: u8) -> Result<(), String> {
         let fix = match active {
             _ if self.contains(active) => return Ok(()),
-            ..FIRST_TAGGED => {
-                "no upgrade keeps connections from a format before 7. Stop the whole tier, and start it with this build"
-            }
             _ if active > self.newest => {
                 "a finalized upgrade cannot be rolled back, so install the newer build"
             }
-            _ => "upgrade by one release at a time, and run `ferry upgrade finalize` after each",
+            _ => step_from(active),
         };
         Err(format!(
             "the tier has format {active}, and this build speaks {self}; {fix}: see \"An upgrade\" in docs/runbook.md"

@@ -329,9 +329,11 @@ fn with_a_tier_of_format(format: u8, act: impl FnOnce(&Shell, &str)) {
 
 #[test]
 fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
-    for (format, why) in
-        [(6, "no upgrade keeps connections"), (VERSION + 1, "a finalized upgrade cannot be rolled back")]
-    {
+    for (format, why) in [
+        (6, "no upgrade keeps connections"),
+        (7, "to keep its connections, run release ad4df48b"),
+        (VERSION + 1, "a finalized upgrade cannot be rolled back"),
+    ] {
         let saying = format!("the tier has format {format}, and this build speaks {FORMATS}; {why}");
         with_a_tier_of_format(format, |shell, flags| {
             for how in ["--restart true", "--dry-run", "--resume"] {

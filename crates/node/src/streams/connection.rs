@@ -9,6 +9,7 @@ use socket2::{SockRef, TcpKeepalive};
 
 use super::Failure;
 use super::frame::{Deframer, MAX_FRAME_BYTES};
+use super::older_builds::Call;
 
 const SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
@@ -29,6 +30,8 @@ pub(super) struct Connection {
     pub bytes_queued: usize,
     /// That of the peer's certificate, once the handshake has checked it.
     pub generation: u32,
+    /// If the peer runs an earlier release.
+    pub older_build: Option<Call>,
 }
 
 impl Connection {
@@ -38,7 +41,15 @@ impl Connection {
         options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE).with_interval(KEEP_ALIVE))?;
         options.set_tcp_user_timeout(Some(UNACKNOWLEDGED_LIMIT))?;
         tls.set_buffer_limit(Some(SEND_QUEUE_BYTES));
-        Ok(Self { socket, tls, frames: Deframer::default(), bytes_read: 0, bytes_queued: 0, generation: 0 })
+        Ok(Self {
+            socket,
+            tls,
+            frames: Deframer::default(),
+            bytes_read: 0,
+            bytes_queued: 0,
+            generation: 0,
+            older_build: None,
+        })
     }
 
     pub fn segment_bytes(&self) -> u32 {

@@ -8,7 +8,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use ferry_wire::NodeId;
+use ferry_wire::{FORMATS, NodeId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
 use parking_lot::Mutex;
@@ -21,6 +21,7 @@ use super::Failure;
 use super::connection::{Connection, max_segment_bytes};
 use super::frame::Hello;
 use super::late_answers::LateAnswers;
+use super::older_builds::OlderBuilds;
 use crate::counters::Tally;
 use crate::keys::{Contents, Keys, Role};
 use crate::sys::descriptors::{self, Ticket};
@@ -63,6 +64,7 @@ pub(super) struct Handshakes {
     waker: Waker,
     thread: Option<JoinHandle<()>>,
     pub tally: Arc<Mutex<Tally>>,
+    pub older_builds: OlderBuilds,
 }
 
 impl Handshakes {
@@ -78,6 +80,7 @@ impl Handshakes {
         let (dial_sender, dials) = mpsc::sync_channel(QUEUED_DIALS);
         let (outcomes, outcome_receiver) = mpsc::sync_channel(QUEUED_OUTCOMES);
         let tally = Arc::<Mutex<Tally>>::default();
+        let older_builds = OlderBuilds::default();
         let doorman = Doorman {
             me,
             keys,
@@ -87,6 +90,7 @@ impl Handshakes {
             outcomes,
             node_waker,
             tally: tally.clone(),
+            older_builds: older_builds.clone(),
             postponed: Vec::new(),
             pending: BTreeMap::new(),
             late_answers: LateAnswers::default(),
@@ -94,7 +98,13 @@ impl Handshakes {
             quiet_until: Instant::now(),
         };
         let thread = thread::Builder::new().name("handshakes".into()).spawn(|| doorman.run())?;
-        Ok(Self { channels: Some((dial_sender, outcome_receiver)), waker, thread: Some(thread), tally })
+        Ok(Self {
+            channels: Some((dial_sender, outcome_receiver)),
+            waker,
+            thread: Some(thread),
+            tally,
+            older_builds,
+        })
     }
 
     /// Each dial that is taken gets exactly one [`Outcome`].
@@ -134,6 +144,7 @@ struct Doorman {
     outcomes: SyncSender<Outcome>,
     node_waker: Arc<Waker>,
     tally: Arc<Mutex<Tally>>,
+    older_builds: OlderBuilds,
     postponed: Vec<Dial>,
     pending: BTreeMap<Token, Handshake>,
     late_answers: LateAnswers,
@@ -312,6 +323,11 @@ impl Doorman {
             return;
         };
         self.poll.registry().deregister(&mut connection.socket).ok();
+        if let Ok(Hello { highest_version: newest, .. }) | Err(Failure::Version(newest)) = end
+            && newest < FORMATS.newest
+        {
+            connection.older_build = Some(self.older_builds.note_call(address.ip()));
+        }
         match end {
             Ok(peer) => self.report(Outcome::Proven { connection, peer, dialed }),
             Err(failure) => {

@@ -11,6 +11,7 @@ pub mod frame;
 mod handshakes;
 mod late_answers;
 mod link;
+mod older_builds;
 mod rekeying;
 mod target;
 
@@ -35,6 +36,7 @@ pub use self::failure::Failure;
 use self::frame::{Hello, MAX_FRAME_BYTES};
 use self::handshakes::{Dial, Handshakes, Outcome};
 use self::link::{Dialing, Link, Name, Open, Origin};
+pub use self::older_builds::OlderBuilds;
 use self::rekeying::{REPORT, Rekeying};
 pub use self::target::Target;
 use crate::counters::Tally;
@@ -99,6 +101,10 @@ impl Streams {
     /// Makes [`Self::as_fd`] readable, from any thread.
     pub fn waker(&self) -> Arc<Waker> {
         self.waker.clone()
+    }
+
+    pub fn older_builds(&self) -> OlderBuilds {
+        self.handshakes.older_builds.clone()
     }
 
     /// Whether [`Self::receive`] has left something for later, which the descriptor will not announce.

@@ -407,7 +407,7 @@ fn assert_hairpinned_fragments_are_not_joined(payload_of: fn(u8) -> Vec<u8>) {
         + &tenant("one", 5001, &via("10.0.0.0/24", OLD))
         + &tenant("two", 5002, &via("10.0.0.0/24", NEW))
         + &format!("public = ['203.0.113.1']\nvips = [{}, {}]", forward(1, "one"), forward(2, "two"));
-    for (format, has_checksum) in [(8, false), (8, true), (7, false), (7, true)] {
+    for (format, has_checksum) in [(8, false), (8, true), (9, false), (9, true)] {
         let mut bench = Bench::in_format(format, &lines);
         // The first datagrams open their flows, and the second take the fast path.
         for _ in 0..2 {
@@ -684,34 +684,12 @@ fn a_wider_route_does_not_admit_a_last_holder_that_has_the_same_mac_as_the_next(
 }
 
 #[test]
-fn in_format_7_a_wider_route_does_not_admit_the_last_holder_either() {
-    let mut bench = handed_over_beside_a_wider_route(7, |lines| lines);
-    assert_eq!(bench.open(OLD, 1, HOST), None);
-    bench.assert_serves(NEW, 1, HOST);
-}
-
-#[test]
-fn at_finalization_a_coordinator_that_lacks_the_removed_routes_gets_the_leaders() {
+fn a_backup_of_format_7_keeps_its_removed_routes() {
     let Bench { tier, .. } = handed_over_beside_a_wider_route(7, |lines| lines);
-    let mut follower = tier.cluster.clone();
-    let removed = std::mem::take(&mut follower.table.removed_routes);
-    let mut leader = crate::upkeep::Bench::new(tier);
-    leader.ask(ferry_wire::api::Request::Finalize { format: 8, key: None });
-    let leader = leader.coordinator.cluster().unwrap();
-    leader.changes_after(follower.table.version).unwrap().iter().for_each(|it| follower.table.apply(&it.0));
-    assert!(!removed.is_empty());
-    assert_eq!([&leader.table.removed_routes, &follower.table.removed_routes], [&removed; 2]);
-}
-
-// Known issue: journal/bugs/unmended-in-format-7.md
-#[test]
-#[should_panic(expected = "the last holder opens a flow")]
-fn a_switch_whose_table_came_from_a_leader_of_format_7_refuses_the_last_holder() {
-    let mut bench = handed_over_beside_a_wider_route(7, |lines| lines);
-    bench.tier.cluster.table.removed_routes.clear();
-    bench.tier.log(Record::TimeoutsFell);
-    bench.tell(&EVERYONE);
-    assert_eq!(bench.open(OLD, 1, HOST), None, "the last holder opens a flow");
+    let removed = tier.cluster.table.removed_routes.clone();
+    let restored = tier.cluster.restore(2, &Default::default(), 0).table;
+    assert!(!removed.is_empty() && restored.format > 7);
+    assert_eq!(restored.removed_routes, removed);
 }
 
 #[test]
@@ -810,6 +788,11 @@ fn an_upgrade_refuses_no_range_that_a_switch_of_format_7_has_admitted() {
         bench.change(&after, &[]);
         start(&mut bench, if is_rollback { 7 } else { 8 });
         start(&mut bench, 8);
+        let mut table = bench.tier.cluster.table;
+        table.raise_format();
+        let mut bench = Bench::new(&after);
+        bench.tier.cluster.table.removed_routes = table.removed_routes;
+        bench.tier.log(Record::TimeoutsFell);
         bench.tell(&EVERYONE);
         assert!(does_a_bundle_pass(&mut bench, 5001));
     }

@@ -516,26 +516,3 @@ fn a_vip_that_comes_back_gets_the_waiting_packets_of_its_draining_flows_but_not_
         }
     }
 }
-
-#[test]
-fn in_format_7_a_removed_vips_waiting_packet_does_not_reach_the_next_in_the_same_network() {
-    use ferry_wire::config::{Backend, Vip, VipRemoval};
-    let address: SocketAddrV4 = "198.51.100.1:5004".parse().unwrap();
-    let vip = |backend: SocketAddrV4| Vip::new(address.into(), vec![Backend::new(backend.into(), 1)]);
-    let mut bench = Bench::new();
-    bench.tier.log(Record::Finalized { format: 7 });
-    let to_backends =
-        toml::from_str(&format!("side = 'backends', {}", route("10.0.0.0/8")).replace(", ", "\n"));
-    bench.log_config(|config| config.edge.routes.push(to_backends.unwrap()));
-    bench.log_config(|config| config.vips = vec![vip(HOST)]);
-    bench.change([]);
-    assert!(bench.stream(Some(address)).is_some());
-    let passes = bench.passes_after(&udp(SERVER, address, OUTSIDE), Waits::InTheSwitchsSocket, &|bench| {
-        let removal = VipRemoval { vip: vip(HOST).id(), backends: Vec::new() };
-        for step in removal.steps(bench.tier.cluster.config()) {
-            bench.log_config(|config| *config = step);
-        }
-        bench.log_config(|config| config.vips = vec![vip(NEIGHBOUR)]);
-    });
-    assert!(!passes, "it reached the next service");
-}
