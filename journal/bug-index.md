@@ -243,6 +243,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
 - [reused-port](bugs/reused-port.md): a busy connection was reset if it reused a port about 274 s after the last
+- [router-hold](bugs/router-hold.md) (**limit**): a silent switch costs new flows until the router has left it
 - [same-mac](bugs/same-mac.md): a range's new holder with the same MAC address got the old holder's flows
 - [steered-handshake](bugs/steered-handshake.md) (**open**): a retransmitted SYN went to another backend
 - [stray-syn-ack](bugs/stray-syn-ack.md): one stray SYN-ACK in 255 passed for the answer to a client's new SYN
@@ -424,7 +425,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lost-release](bugs/lost-release.md) (**open**): a released slot waits for the log if its destination cannot hear the source
 - [partition-remap](bugs/partition-remap.md): a worker gave up on a switch that stayed ready across a partition
 - [replaced-recovery](bugs/replaced-recovery.md) (**open**): a switch recovers a life that the log has already replaced
-- [router-hold](bugs/router-hold.md) (**limit**): a silent switch costs new flows until the router has left it
 - [stale-join](bugs/stale-join.md): a switch that joins by a late table keeps packets for a worker that has left
 - [unerased-table](bugs/unerased-table.md): a switch that cannot erase its table does not join
 

@@ -82,6 +82,11 @@ impl Context {
         }
     }
 
+    /// Of how many more UDP flows or echoes both ends can be told.
+    pub(crate) fn room_to_announce(&self) -> usize {
+        MOST_NOTICES.saturating_sub(self.notices.0.len()) / 2
+    }
+
     pub fn has_notices(&self) -> bool {
         !self.notices.0.is_empty()
     }

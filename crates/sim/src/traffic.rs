@@ -92,6 +92,8 @@ pub enum Seen {
         /// Of the packet that it answers, if that was a server's UDP.
         stamp: Option<u32>,
     },
+    /// An ICMP error that answers no packet, but says that the tier has ended a flow. Only one for a client shows which.
+    Ended(Option<usize>),
 }
 
 struct Connection {
@@ -526,6 +528,19 @@ impl Traffic {
             }
             _ => return None,
         };
+        // Every packet of ours has a stamp, so an error that quotes one with no payload answers none.
+        let is_unprompted = match &sliced.transport {
+            Some(TransportSlice::Icmpv4(error)) if error.type_u8() == 3 => {
+                Ipv4Header::from_slice(error.payload()).is_ok_and(|it| it.0.payload_len() == Ok(8))
+            }
+            Some(TransportSlice::Icmpv6(error)) if error.type_u8() == 1 => {
+                error.payload().get(4..6) == Some(&[0, 8])
+            }
+            _ => false,
+        };
+        if is_unprompted && !matches!(destination.to_bits() & !0xFFFF, TENANTS | CLIENTS) {
+            return Some(Seen::Ended(None));
+        }
         let (source_port, destination_port, payload) = match sliced.transport? {
             TransportSlice::Tcp(tcp) if !tcp.rst() => {
                 (tcp.source_port(), tcp.destination_port(), tcp.payload())
@@ -574,7 +589,8 @@ impl Traffic {
                     .find(|it| self.vni_of(it, to) == vni)?
                     .number;
                 let flow = std::iter::successors(Some(first), |&it| self.connections[it].successor).last()?;
-                return Some(Seen::Refusal { flow, to, stamp: None });
+                let refusal = Seen::Refusal { flow, to, stamp: None };
+                return Some(if is_unprompted { Seen::Ended(Some(flow)) } else { refusal });
             }
         };
         let Sent { stamp, flow, .. } = self.sent.get(u32::from_be_bytes(*payload.first_chunk()?) as usize)?.0;
@@ -592,7 +608,7 @@ impl Traffic {
             Seen::Refusal { flow, to: SERVER, .. } if self.connections[flow].quiet_end == Some(CLIENT) => {}
             // Some hosts take no notice, which is how a flow could come to be remapped.
             Seen::Refusal { flow, .. } if self.dice.percent(50) => self.open.retain(|&open| open != flow),
-            Seen::Refusal { .. } => {}
+            Seen::Refusal { .. } | Seen::Ended(_) => {}
             Seen::Passed { stamp, source, destination, .. } => {
                 let (sent @ Sent { flow, from, flags, .. }, end, acknowledges) = self.sent[stamp as usize];
                 let (connection, to) = (&mut self.connections[flow.number], from ^ 1);

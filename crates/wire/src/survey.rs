@@ -53,15 +53,18 @@ pub enum Cause {
     RouteRemoved,
     /// Its backend was draining, and had stopped answering.
     Unanswered,
+    /// It seemed idle, but a silent switch may have had its packets. Since format 9.
+    GivenUp,
 }
 
 impl Cause {
     /// Every cause, in order, with the label that it is counted under.
-    pub const ALL: [(Self, &str); 4] = [
+    pub const ALL: [(Self, &str); 5] = [
         (Self::Killed, "killed"),
         (Self::BackendGone, "backend_gone"),
         (Self::RouteRemoved, "route_removed"),
         (Self::Unanswered, "unanswered"),
+        (Self::GivenUp, "given_up"),
     ];
 }
 

@@ -7,9 +7,14 @@
 //! Those packets can still be delivered if their flows are kept, so a slot gives up on them only to admit a flow that
 //! it would otherwise refuse. It records that moment. A packet from before it opens no flow, and passes only on a flow
 //! older than itself.
+//!
+//! A router may be slower than the configuration says, and then such a flow is live after all. So both ends of UDP or an echo are told.
 
+use std::cell::Cell;
 use std::time::Duration;
 
+use ferry_wire::format::FORMAT_9;
+use ferry_wire::packet::Protocol;
 use serde::{Deserialize, Serialize};
 
 use super::shares::hurried_handshake_ns;
@@ -19,7 +24,7 @@ use crate::context::{Stage, before};
 use crate::record::Record;
 use crate::table::Place;
 use crate::timeouts::{Class, Waits};
-use crate::{Context, Discard};
+use crate::{Cause, Context, Discard};
 
 /// A search for idle flows may read the whole table, so a run of refusals starts no more than one in this time.
 const SEARCH_GAP_NS: u64 = 100_000_000;
@@ -126,12 +131,22 @@ impl Slot {
             let (waits, ending) = (cx.policy.waits, self.ending());
             let lifetime_ns = |record: &Record| awaited_ns(record, &waits);
             let is_idle = |record: &Record| silent.have_outlasted(lifetime_ns(record));
-            self.table.expire_those(moment_ns, is_idle, |mut record| {
+            let can_tell = Cell::new(cx.room_to_announce() > 0);
+            let may_end = |record: &Record| can_tell.get() && is_idle(record);
+            self.table.expire_those(moment_ns, may_end, |mut record| {
                 // Its port is held down as if the last packet that a silent switch can have had been this flow's.
                 let renewed = Deadline::after(left_ns, lifetime_ns(&record));
                 record.deadline = std::cmp::max_by_key(record.deadline, renewed, |it| it.as_ns());
                 end_flow(ending, &mut self.ports, &mut self.quarantine, &record, now_ns, cx);
                 has_ended_some = true;
+                // A connection needs no word, since its next segment is reset.
+                if record.flow.kind.protocol() != Protocol::Tcp {
+                    cx.announce_end(self.id, &record, &self.ports.aliases, Cause::GivenUp);
+                    can_tell.set(cx.room_to_announce() > 0);
+                    if cx.policy.format >= FORMAT_9 {
+                        cx.note_cause(&record.flow, Cause::GivenUp);
+                    }
+                }
             });
         }
         if has_ended_some {

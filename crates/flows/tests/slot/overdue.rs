@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferry_flows::{Discard, SilentSwitches, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
+use ferry_wire::packet::build::Transport;
 
 use crate::streams::{PORT, first_of_slot};
 use crate::tier::*;
@@ -260,6 +261,31 @@ fn and_its_room_once_the_worker_is_crowded() {
     tier.cx.is_crowded = true;
     tier.expire();
     assert_eq!(tier.counts(), (0, 0));
+}
+
+/// The router is slower than the configuration says, and has sent all of each flow's packets to the frozen switch.
+#[test]
+fn both_ends_of_a_flow_that_is_given_up_are_told() {
+    let mut tier = Tier::new(&config(1));
+    let (resolver, pinged) = (end([198, 51, 100, 1], 53), end([198, 51, 100, 9], 0));
+    tier.maps(&udp(TENANT, SERVER));
+    tier.maps(&udp(nth(TENANT, 256 * 50_000), resolver));
+    tier.maps(&packet(TENANT, pinged, Transport::EchoRequest, &[]));
+    tier.balances(&udp(CLIENT, VIP));
+    let mut tier = with_a_switch_silent_for(HOUR, tier);
+    router_left(&mut tier, HOUR);
+    tier.expire();
+    assert!(tier.notices().is_empty(), "nothing is short yet");
+
+    tier.cx.is_crowded = true;
+    tier.expire();
+    let mut told =
+        Vec::from_iter(tier.notices().into_iter().map(|(_, it)| (*it.destination.ip(), it.icmp())));
+    let ends = [TENANT, SERVER, nth(TENANT, 256 * 50_000), resolver, TENANT, pinged, CLIENT, BACKEND];
+    let mut expected = ends.map(|it| (*it.ip(), [3, 3]));
+    told.sort_unstable();
+    expected.sort_unstable();
+    assert_eq!((tier.counts(), &told[..]), ((0, 0), &expected[..]));
 }
 
 /// The switch may have had the server's packets until the router left, and a stream may pause for a timeout more.

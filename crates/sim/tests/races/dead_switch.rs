@@ -120,6 +120,19 @@ fn flows_whose_packets_go_to_a_frozen_switch_for_the_whole_hold_time_keep_their_
     script.end();
 }
 
+/// The router goes on sending the flow's packets to the frozen switch, and new flows want its port.
+#[test]
+fn the_client_of_a_flow_that_a_slow_router_costs_its_port_is_told() {
+    let script = &mut few_ports();
+    let flow = script.world.traffic.open(SLOT, true, false);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, FOR_GOOD).wait(ms(10));
+    for _ in 0..40 {
+        talk(script, &[flow], 0);
+        open_for(script, s(1));
+    }
+    assert!(script.world.checker.has_told_of_end(flow), "it was ended in silence");
+}
+
 /// Both ends' packets wait for 50 s. The checker knows of no router here, so it objects to their refusal and to nothing else.
 #[test]
 fn a_packet_that_was_given_up_on_opens_no_flow_even_at_the_slots_next_owner() {
