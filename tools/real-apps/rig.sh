@@ -14,7 +14,9 @@ vip=198.51.100.1
 far=198.18.0.2
 box_mac=02:fe:00:00:00:01
 
-on() { nsenter --net="/run/netns/$1" "${@:2}"; }
+# shellcheck source=tools/hosts.sh
+source "$(dirname "${BASH_SOURCE[0]}")/../hosts.sh"
+
 say() { [[ -z $* ]] || echo "$*" >&3; }
 fail() { trap - ERR; say "$*"; exit 1; }
 is_ferry() { [[ $box == ferry ]]; }
@@ -35,26 +37,19 @@ hosts=(
 # As docs/real-clients.md says.
 attach() {
     local host=$1 n=$2 vni=$3 port=$((14100 + $4)) v4=$5 v6=$6
-    ip netns add "$host"
-    ip -b - <<END
-link add $host type veth peer name underlay netns $host
-address add 192.0.2.1 peer 192.0.2.$n dev $host
-link set $host up
-END
+    add_host "$host"
+    lay_cable "$host" "$n"
+    plug_in "$host"
+    add_tunnel "$host" "02:00:00:00:00:$n" 1450 "$vni" "$port" "$v4" nolearning
+    ip -n "$host" address add "$v6" dev vxlan nodad
+    pin_gateway "$host" "${v4%.*}.1"
+    pin_gateway "$host" "${v6%:*}:1"
     ip -n "$host" -b - <<END
-link set lo up
-address add 192.0.2.$n peer 192.0.2.1 dev underlay
-link set underlay up
-link add vxlan address 02:00:00:00:00:$n mtu 1450 type vxlan id $vni remote 192.0.2.1 dstport $port nolearning
-address add $v4 dev vxlan
-address add $v6 dev vxlan nodad
-link set vxlan up
-neighbour add ${v4%.*}.1 lladdr $box_mac dev vxlan
-neighbour add ${v6%:*}:1 lladdr $box_mac dev vxlan
 route add default via ${v4%.*}.1
 route add ::/0 via ${v6%:*}:1
 END
-    ethtool -K "$host" gro on && on "$host" ethtool -K underlay tx off && on "$host" ethtool -K vxlan tx off
+    keep_order "$host"
+    turn_offload_off "$host"
 }
 
 build_network() {
