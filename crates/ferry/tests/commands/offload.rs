@@ -35,3 +35,8 @@ fn a_hosts_own_overlay_carries_tcp_and_udp() {
 fn packets_of_big_tcp_are_cut_like_any_other() {
     passes("big-tcp");
 }
+
+#[test]
+fn a_health_checks_request_reaches_a_backend_behind_a_syn_proxy_and_through_a_loss() {
+    passes("guarded-backend");
+}

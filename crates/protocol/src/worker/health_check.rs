@@ -1,6 +1,7 @@
-//! The client's side of one health check: just enough TCP to connect, send one segment, and read a status line.
+//! The client's side of one health check: just enough TCP to connect, send a request, and read a status line.
 //!
-//! Nothing is retransmitted. A lost packet fails one check, and it takes three in a row to take a backend out.
+//! The request goes one segment at a time, within the backend's window, and again while it is unacknowledged. The SYN goes
+//! once: if it is lost, one check fails, and it takes three in a row to take a backend out.
 //! Every connection ends with a reset, so a backend keeps no state for it.
 
 use std::net::SocketAddr;
@@ -12,15 +13,21 @@ use ferry_wire::packet::tcp::{Flags, Header};
 const STATUS_LINE_START: &[u8] = b"HTTP/1.1 200";
 /// Nothing is acknowledged, so a backend sends no more than this.
 const WINDOW: u16 = 8192;
+/// Every TCP takes a segment of this size (RFC 9293, section 3.7.1).
+const SEGMENT_BYTES: usize = 536;
 
 pub struct Connection {
     source: SocketAddr,
     target: SocketAddr,
-    /// The next sequence number to send.
+    /// The sequence number after all that has been sent.
     sequence: u32,
+    /// That of the first byte of `request`.
+    unacknowledged: u32,
+    /// The backend's, which is not scaled.
+    window: u16,
     /// The next one to come from the backend, once it has accepted.
     expected: Option<u32>,
-    /// Empty for a check that only connects.
+    /// What the backend has yet to acknowledge. It begins empty for a check that only connects.
     request: Vec<u8>,
     response: Vec<u8>,
     pub result: Option<CheckResult>,
@@ -34,11 +41,24 @@ impl Connection {
             )
         };
         let request = path.map(get).unwrap_or_default().into_bytes();
-        Self { source, target, sequence, expected: None, request, response: Vec::new(), result: None }
+        let (unacknowledged, response) = (sequence.wrapping_add(1), Vec::new());
+        Self {
+            source,
+            target,
+            sequence,
+            unacknowledged,
+            window: 0,
+            expected: None,
+            request,
+            response,
+            result: None,
+        }
     }
 
     pub fn syn(&mut self) -> Vec<u8> {
-        self.segment(Flags::SYN, &[])
+        let syn = self.segment(Flags::SYN, self.sequence, &[]);
+        self.sequence = self.unacknowledged;
+        syn
     }
 
     /// Takes a segment from the backend, and gives the packet to answer it with.
@@ -57,30 +77,59 @@ impl Connection {
         }
         if self.expected.is_none() {
             self.expected = Some(flags.any(Flags::SYN).then_some(sequence.wrapping_add(1))?);
-            return match std::mem::take(&mut self.request) {
-                request if request.is_empty() => self.end(CheckResult::Passed),
-                request => Some(self.segment(Flags::ACK, &request)),
+            self.window = header.window.get();
+            // A SYN proxy offers no window until it has this ACK, and has made its own connection to the backend.
+            return if self.request.is_empty() {
+                self.end(CheckResult::Passed)
+            } else {
+                Some(self.send(self.window))
             };
         }
+        let may_send = self.note_acknowledgement(header);
         self.expected = Some(sequence.wrapping_add(data.len() as u32));
         self.response.extend(data.iter().take(usize::from(WINDOW) - self.response.len()));
         let has_ended = flags.any(Flags::FIN) || self.response.len() == usize::from(WINDOW);
         match judge(&self.response).or(has_ended.then_some(CheckResult::NotHttp)) {
             Some(result) => self.end(result),
+            None if may_send => Some(self.send(self.window)),
             // By Nagle's algorithm, the backend sends no second small segment until the first is acknowledged.
-            None => (!data.is_empty()).then(|| self.segment(Flags::ACK, &[])),
+            None => (!data.is_empty()).then(|| self.segment(Flags::ACK, self.sequence, &[])),
         }
+    }
+
+    /// Whether the segment makes room for more of the request.
+    fn note_acknowledgement(&mut self, header: &Header) -> bool {
+        let gained = header.acknowledgement.get().wrapping_sub(self.unacknowledged);
+        if !header.flags.any(Flags::ACK) || gained > self.sequence.wrapping_sub(self.unacknowledged) {
+            return false;
+        }
+        self.request.drain(..gained as usize);
+        self.unacknowledged = header.acknowledgement.get();
+        let was_closed = std::mem::replace(&mut self.window, header.window.get()) == 0;
+        (gained > 0 || was_closed) && self.window > 0 && !self.request.is_empty()
+    }
+
+    /// The start of what the backend has not acknowledged, if any. One byte probes a window that is closed.
+    pub fn retransmit(&mut self) -> Option<Vec<u8>> {
+        let is_waiting = self.result.is_none() && self.expected.is_some() && !self.request.is_empty();
+        is_waiting.then(|| self.send(self.window.max(1)))
+    }
+
+    fn send(&mut self, most_bytes: u16) -> Vec<u8> {
+        let bytes = self.request.len().min(most_bytes.into()).min(SEGMENT_BYTES);
+        let in_flight = self.sequence.wrapping_sub(self.unacknowledged).max(bytes as u32);
+        self.sequence = self.unacknowledged.wrapping_add(in_flight);
+        self.segment(Flags::ACK, self.unacknowledged, &self.request[..bytes])
     }
 
     /// Settles the result, and gives the reset that the backend needs if it has accepted.
     pub fn end(&mut self, result: CheckResult) -> Option<Vec<u8>> {
         self.result = Some(result);
-        self.expected.is_some().then(|| self.segment(Flags::RST | Flags::ACK, &[]))
+        self.expected.is_some().then(|| self.segment(Flags::RST | Flags::ACK, self.sequence, &[]))
     }
 
-    fn segment(&mut self, flags: Flags, payload: &[u8]) -> Vec<u8> {
-        let (sequence, acknowledgement) = (self.sequence, self.expected.unwrap_or(0));
-        self.sequence = sequence.wrapping_add(payload.len() as u32 + u32::from(flags.any(Flags::SYN)));
+    fn segment(&self, flags: Flags, sequence: u32, payload: &[u8]) -> Vec<u8> {
+        let acknowledgement = self.expected.unwrap_or(0);
         let transport =
             Transport::Tcp { flags, sequence, acknowledgement, window: WINDOW, window_scale: None };
         IpPacket { source: self.source, destination: self.target, transport, payload }.to_vec()
@@ -112,6 +161,7 @@ mod tests {
             flags,
             sequence: sequence.into(),
             acknowledgement: acknowledgement.into(),
+            window: 1000.into(),
             ..Header::default()
         }
     }
@@ -132,6 +182,41 @@ mod tests {
             let reset = connection.handle(&header(flags | Flags::ACK, 7, 0), &[]);
             assert_eq!((connection.result, reset.is_some()), (Some(result), result == CheckResult::Passed));
         }
+    }
+
+    /// The sequence number and the data of what the check sends.
+    fn sent(packet: Option<Vec<u8>>) -> Option<(u32, Vec<u8>)> {
+        packet.map(|it| (u32::from_be_bytes(*it[24..].first_chunk().unwrap()), it[40..].to_vec()))
+    }
+
+    fn offer(
+        connection: &mut Connection,
+        flags: Flags,
+        acknowledgement: u32,
+        window: u16,
+    ) -> Option<(u32, Vec<u8>)> {
+        let sequence = if flags.any(Flags::SYN) { 7 } else { 8 };
+        let header =
+            Header { window: window.into(), ..header(flags | Flags::ACK, sequence, acknowledgement) };
+        sent(connection.handle(&header, &[]))
+    }
+
+    #[test]
+    fn an_http_check_waits_for_room_and_sends_again_what_is_not_acknowledged() {
+        let mut connection = dial(Some("/"));
+        let request = connection.request.clone();
+        assert_eq!(connection.retransmit(), None);
+        assert_eq!(offer(&mut connection, Flags::SYN, 0, 0), Some((0, vec![])));
+        assert_eq!(sent(connection.retransmit()), Some((0, b"G".into())));
+        assert_eq!(offer(&mut connection, Flags::ACK, 0, 0), None);
+        assert_eq!(offer(&mut connection, Flags::ACK, 0, 3), Some((0, b"GET".into())));
+        assert_eq!(offer(&mut connection, Flags::ACK, 0, 3), None);
+        assert_eq!(offer(&mut connection, Flags::ACK, 4, 999), None, "it has not sent so much");
+        assert_eq!(offer(&mut connection, Flags::ACK, 3, 999), Some((3, request[3..].into())));
+        assert_eq!(sent(connection.retransmit()), Some((3, request[3..].into())));
+        assert_eq!(offer(&mut connection, Flags::ACK, request.len() as u32, 999), None);
+        assert_eq!(connection.retransmit(), None);
+        assert_eq!(sent(connection.end(CheckResult::TimedOut)), Some((request.len() as u32, vec![])));
     }
 
     #[test]

@@ -20,6 +20,8 @@ use super::{Life, State};
 /// In one step a worker begins so many checks. Each costs about as many hashes as the tier has workers.
 const CHECKS_PER_STEP: usize = 16;
 const STEP_EVERY: Duration = Duration::from_micros(250);
+/// A check's request may be sent so many times before the check times out.
+const TRIES: u32 = 4;
 const COUNTS_EVERY: Duration = Duration::from_secs(2);
 const DRAINS_EVERY: Duration = Duration::from_secs(10);
 /// The leader waits ten times as long for word of a removed backend's stream.
@@ -34,6 +36,7 @@ pub struct VipWatch {
     /// A check stays here until its timeout, so that the rest of an answer is not counted as refused.
     running: BTreeMap<Ends, Check>,
     timeouts: VecDeque<(Time, Ends)>,
+    retransmits: VecDeque<(Time, Ends)>,
     outgoing: Vec<(Network, SlotId, Vec<u8>)>,
     results: Vec<(BackendId, CheckResult)>,
     /// Half of a check's time, and when a packet last came that had waited for longer.
@@ -90,6 +93,16 @@ impl VipWatch {
         Some(())
     }
 
+    fn retransmit(&mut self, now: Time, every: Duration) {
+        while let Some((_, ends)) = self.retransmits.pop_front_if(|(at, _)| *at <= now) {
+            if let Some(check) = self.running.get_mut(&ends).filter(|it| it.connection.result.is_none()) {
+                self.outgoing
+                    .extend(check.connection.retransmit().map(|packet| (ends.0, check.slot, packet)));
+                self.retransmits.push_back((now + every, ends));
+            }
+        }
+    }
+
     /// Notes a refused packet if it answers a check that its slot's last owner began.
     #[cold]
     pub fn note_refused(&mut self, from: Network, packet: &[u8], table: &RoutingTable) {
@@ -128,6 +141,7 @@ impl Life<'_> {
         while let Some((_, ends)) = self.state.vips.timeouts.pop_front_if(|(at, _)| *at <= now) {
             self.time_out_check(ends);
         }
+        self.state.vips.retransmit(now, self.membership.table().config.timing.health_interval / TRIES);
         if now >= self.state.vips.step_at && !self.state.vips.ordered.is_empty() {
             self.state.vips.step_at = now + STEP_EVERY;
             let left = self.state.vips.ordered.len().saturating_sub(CHECKS_PER_STEP);
@@ -210,6 +224,7 @@ impl Life<'_> {
         );
         vips.longest_fair_wait = table.config.timing.health_interval / 2;
         vips.timeouts.push_back((self.now + table.config.timing.health_interval, ends));
+        vips.retransmits.push_back((self.now + table.config.timing.health_interval / TRIES, ends));
     }
 
     fn time_out_check(&mut self, ends: Ends) {
