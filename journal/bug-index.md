@@ -25,6 +25,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [newcomer-vip](bugs/newcomer-vip.md): a new worker gave a VIP's waiting packets to its next tenant
 - [other-hop](bugs/other-hop.md): bundles were dropped from a next hop that the removed route never had
 - [other-protocol](bugs/other-protocol.md): a forward of TCP broke its host's UDP from the same port
+- [own-address-fragments](bugs/own-address-fragments.md) (**open**): An address that has become a tenant's own may still have others' flows
 - [own-route-remembered](bugs/own-route-remembered.md): a route was remembered as removed when only part of it changed hands
 - [peer-bundles-old-holder](bugs/peer-bundles-old-holder.md): a removed tenant's bundles passed from one of its peers
 - [readded-forward-refuses](bugs/readded-forward-refuses.md): a forward that was put back refused its own live UDP flows
@@ -494,7 +495,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [order-across-switches](bugs/order-across-switches.md) (**limit**): a flow's packets keep their order for each switch, and not across switches
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
-- [server-fragments-mix](bugs/server-fragments-mix.md) (**open**): A switch can join an outside server's fragments for two tenants
+- [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
+- [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
 
 ## The log and its witnesses

@@ -1,16 +1,9 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D105"]
-harm = "wrong answer"
-summary = "A switch can join two tenants' fragments that have one identification, if no checksum tells them apart."
-when = "One host sends fragments to two tenants on one public address, under the same identification, and one is lost. They have no UDP checksum and come within 64 fragments, or their bytes have equal sums."
-effect = "A datagram reaches one tenant with some of the other's bytes."
-remedy = "Have the server send UDP checksums, or give the tenants addresses of their own."
+status = "mended"
 +++
-# A switch can join an outside server's fragments for two tenants
+# A switch could join an outside server's fragments for two tenants
 
-Found by an independent test. Most of it is mended.
+Found by an independent test.
 
 ## How it showed
 
@@ -24,18 +17,25 @@ Each socket counts its own identifications, so they collide. The switch checked 
 
 It checks the checksum of every reassembled IPv4 packet for the tier's addresses. UDP that has none is dropped if over 64 other fragments between the same hosts came between two of its own, which is Linux's rule. By arithmetic that makes the test's wrong joins 60 times rarer.
 
+That narrowed the fault and left it open. So reassembled UDP with no checksum is now dropped at every address that tenants share, and counted as `fragment_without_checksum`.
+Those are the pool's addresses that are no tenant's own, and any address at which UDP VIPs lead to two tenants. To drop all fragments there was rejected, since fragmented DNS and IKE would fail.
+
 ## What is left
 
-A later fragment has no ports. Take one run in which it belongs to the first fragment before it, and one in which two fragments between them were lost. If the checksum is absent or fits both, every byte that the tier sees is the same. So any NAT joins them in the second run, or drops an honest packet in the first.
+A later fragment has no ports. Take one run in which it belongs to the first fragment before it, and one in which two fragments between them were lost. If the checksum fits both, as it does for one wrong join in 65,536, every byte that the tier sees is the same. So any NAT joins them in the second run, or drops an honest packet in the first.
+
+An address that has become a tenant's own [may still have others' flows](own-address-fragments.md).
 
 For hairpinned packets the tier is also the sender, and a wrong join must match a hash of 16 bits as well as the sum. IPv4 has no other field that every fragment carries and routers leave alone. A longer hash after the payload would reach the receiver whenever a router reassembled the packet itself. To divide the identifications among tenants would leave each of thousands too few for its own packets.
 
 ## Cost
 
 A pass over each reassembled packet, and a step in a small map for each fragment. Neither was timed.
+A server that sends large UDP without checksums, as IPsec through a NAT may, reaches only tenants that have an address of their own.
 
 ## Tests
 
 - `a_servers_fragments_for_two_tenants_are_not_joined` in `crates/protocol/tests/rules/ingress/fragments.rs`
 - `fragments_may_come_far_apart_if_they_have_a_checksum_and_a_little_if_not` in `crates/protocol/tests/rules/ingress/fragments.rs`
-- Expected to fail: `nor_are_two_that_come_together_with_one_identification_and_no_checksum` in `crates/protocol/tests/rules/ingress/fragments.rs`
+- `fragments_are_refused_and_counted_only_if_they_have_no_checksum_and_tenants_share_their_address` in `crates/protocol/tests/rules/ingress/fragments.rs`
+- `nor_are_two_that_come_together_with_one_identification_and_no_checksum` in `crates/protocol/tests/rules/ingress/fragments.rs`

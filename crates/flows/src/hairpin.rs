@@ -6,13 +6,15 @@
 //! join in 65,536, and all of them if the two senders' bytes have equal sums. So the worker also replaces the identification
 //! by a keyed hash of the payload, and the switch checks that too.
 //!
-//! An outside server's fragments for two tenants can be joined likewise. Those have only their checksum, if any.
+//! An outside server's fragments for two tenants can be joined likewise. Those have only their checksum, so UDP that has
+//! none is refused at an address that tenants share.
 
 use std::hash::Hasher;
+use std::net::IpAddr;
 
 use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::packet::checksum::Sum;
-use ferry_wire::packet::{Protocol, icmp, ipv4, udp};
+use ferry_wire::packet::{Protocol, icmp, ip, ipv4, udp};
 use ferry_wire::table::RoutingTable;
 use zerocopy::FromBytes;
 
@@ -96,6 +98,19 @@ impl Policy {
         self.pool.only(ip.source()).is_some() || vip().is_some()
     }
 
+    /// Whether UDP at this address may be of more than one tenant. A retired one keeps the flows that it had.
+    fn is_shared(&self, address: IpAddr) -> bool {
+        let is_a_tenants_own = |it| self.tenants.is_unshared(&it) && self.pool.only(it).is_some();
+        matches!(address, IpAddr::V4(it) if self.pool.has_address(it) && !is_a_tenants_own(it))
+            || self.vips.shared_udp_hosts.contains(&address)
+    }
+
+    /// Whether a reassembled packet could have another tenant's bytes, with no checksum to show it.
+    pub fn is_unprotected(&self, packet: &[u8]) -> bool {
+        ip::split(packet)
+            .is_ok_and(|(ip, payload)| lacks_checksum(ip, payload) && self.is_shared(ip.destination()))
+    }
+
     /// Whether a reassembled packet for one of the tier's addresses may have pieces of two. Workers of format 7 keep the
     /// identification, so that counts only once none is left.
     pub fn is_misassembled(&self, packet: &[u8], spacing: Spacing) -> bool {
@@ -118,6 +133,10 @@ impl Policy {
                 && self.is_own_source(ip, payload)
                 && self.identification(ip, payload).is_some_and(|it| it != ip.identification.get())
     }
+}
+
+fn lacks_checksum(ip: ip::Header, payload: &[u8]) -> bool {
+    ip.protocol() == Some(Protocol::Udp) && payload.get(6..8) == Some(&udp::NO_CHECKSUM)
 }
 
 fn udp_sum(ip: &ipv4::Header, datagram: &[u8]) -> Option<Sum> {

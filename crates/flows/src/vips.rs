@@ -18,6 +18,8 @@ use crate::timeouts::is_query_port;
 pub struct Vips {
     services: HashMap<(u128, u32), Service>,
     addresses: BTreeSet<SocketAddr>,
+    /// The addresses at which UDP leads to more than one tenant.
+    pub shared_udp_hosts: HashSet<IpAddr>,
     /// The candidates of all IPv4 services. Every retransmission asks whether its backend is one, in the fast path.
     ipv4_candidates: HashSet<(u128, Network)>,
     /// For each backend that is not gone, its VIP, or None if it has several that take UDP.
@@ -57,7 +59,15 @@ impl Vips {
             }
         }
         let query_ports = query_ports(config);
-        Self { ipv4_candidates: ipv4_candidates(&services), services, addresses, udp_vips, query_ports }
+        let shared_udp_hosts = shared_udp_hosts(&services);
+        Self {
+            ipv4_candidates: ipv4_candidates(&services),
+            services,
+            addresses,
+            shared_udp_hosts,
+            udp_vips,
+            query_ports,
+        }
     }
 
     /// The port of DNS or NTP under which this server's answers may come, if any.
@@ -149,6 +159,13 @@ fn query_ports(config: &Config) -> HashMap<SocketAddr, u16> {
     let pairs = udp.flat_map(|vip| vip.backends.iter().map(|it| (it.address, vip.address)));
     let answering = HashMap::from_iter(pairs.clone().filter(|(_, vip)| is_query_port(vip.port())));
     pairs.filter_map(|(backend, vip)| Some((vip, answering.get(&backend)?.port()))).collect()
+}
+
+fn shared_udp_hosts(services: &HashMap<(u128, u32), Service>) -> HashSet<IpAddr> {
+    let udp = services.values().filter(|service| service.kind == Kind::BalancedUdp);
+    let pairs = udp.map(|service| (service.id.address.ip(), service.network));
+    let one_of_each = HashMap::from_iter(pairs.clone());
+    pairs.filter(|(host, network)| one_of_each[host] != *network).map(|(host, _)| host).collect()
 }
 
 fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, Network)> {

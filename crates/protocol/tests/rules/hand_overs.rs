@@ -538,6 +538,30 @@ fn a_switch_that_has_stalled_joins_no_fragments_that_came_a_second_apart() {
     }
 }
 
+// Known issue: journal/bugs/own-address-fragments.md
+#[test]
+#[should_panic(expected = "they were joined")]
+fn an_address_that_is_given_to_a_tenant_counts_as_shared_while_it_has_anothers_flows() {
+    let shared = routes("tenants", &[("10.0.0.0/24", OLD)]);
+    let mut bench = Bench::new(&format!("public = ['203.0.113.1']\n{shared}"));
+    let old = bench.open(OLD, 1, HOST).unwrap();
+    let owner = tenant("one", 5001, &via("10.0.0.0/24", NEW)).replace("vni", "public = ['203.0.113.1'], vni");
+    bench.change(&format!("public = ['203.0.113.1-203.0.113.2']\n{shared}{owner}"), &EVERYONE);
+    let new = bench.open(NEW, 5001, HOST).unwrap();
+    assert_eq!((old.ip(), bench.reached_at(old)), (new.ip(), Some(OLD)));
+    let [for_new, for_old] = [new, old].map(|destination| {
+        let (source, transport, mut pieces) = (SERVER.parse().unwrap(), Transport::Udp, Vec::new());
+        let mut packet =
+            <IpPacket>::to_vec(&IpPacket { source, destination, transport, payload: &[7; 1000] });
+        packet[26..28].fill(0);
+        fragment::allow(&mut packet, 0);
+        fragment::split(&packet, 576, |piece| pieces.push(piece.to_vec()));
+        pieces
+    });
+    bench.send_frame((ROUTER, ROUTER), OUTSIDE, &for_new[0]);
+    assert!(bench.send_frame((ROUTER, ROUTER), OUTSIDE, &for_old[1]).is_none(), "they were joined");
+}
+
 #[test]
 fn a_tenant_may_merge_its_own_routes_after_one_host_has_gone_to_another() {
     let (wide, bare) = (via("10.0.0.0/16", NEW).replace("192.0.2.2", "192.0.2.1"), routes("tenants", &[]));

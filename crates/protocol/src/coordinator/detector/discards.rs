@@ -10,11 +10,12 @@ use ferry_wire::{NodeId, Time};
 
 /// The reasons that lie in the packet and not in the tier. A tier on the internet meets these all day.
 /// Any reason that is not listed counts as harm, so a new one cannot go unseen.
-const STRAYS: [&str; 24] = [
+const STRAYS: [&str; 25] = [
     "bad_address",
     "bad_checksum",
     "foreign_address",
     "fragment",
+    "fragment_without_checksum",
     "malformed",
     "martian",
     "no_flow",

@@ -1,34 +1,60 @@
 //! Which packets from outside a switch believes, once it has joined their fragments.
 
 use ferry_protocol::{Machine, Switch};
-use ferry_wire::packet::build::{Packet, Transport};
-use ferry_wire::packet::{fragment, ipv4};
+use ferry_wire::packet::build::{IpPacket, Transport};
+use ferry_wire::packet::{fragment, ip};
 use ferry_wire::{Side, edge};
 
 use crate::tier::*;
 
 const SERVER: &str = "198.18.0.2:5004";
 const PORTS: [&str; 2] = ["203.0.113.1:40000", "203.0.113.1:40001"];
+const OWN_PORTS: [&str; 2] = ["203.0.113.2:40000", "203.0.113.2:40001"];
+/// The first address of the pool is shared, the second is a tenant's own, and the third is retired. Of the VIPs' addresses,
+/// those that end in 1 take UDP for two tenants.
+const CONFIG: &str = "public = ['203.0.113.1-203.0.113.3']
+    retired = ['203.0.113.3']
+    vips = [
+        { address = '198.51.100.1:1', backends = [{ address = '172.16.0.2:1' }] },
+        { address = '198.51.100.1:2', tenant = 'acme', backends = [{ address = '10.0.0.2:1' }] },
+        { address = '198.51.100.2:1', backends = [{ address = '172.16.0.2:2' }] },
+        { address = '198.51.100.2:2', backends = [{ address = '172.16.0.2:3' }] },
+        { address = '198.51.100.2:3', protocol = 'tcp', tenant = 'acme', backends = [{ address = '10.0.0.2:2' }] },
+        { address = '[2001:db8::1]:1', backends = [{ address = '[fd00:3::2]:1' }] },
+        { address = '[2001:db8::1]:2', tenant = 'acme', backends = [{ address = '[fd00::2]:1' }] },
+        { address = '[2001:db8::2]:1', backends = [{ address = '[fd00:3::2]:2' }] },
+    ]
+    [tenants.acme]
+    vni = 5001
+    public = ['203.0.113.2']
+    routes = [
+        { prefix = '10.0.0.0/24', via = ['127.0.0.1:4789'], mac = '02:00:00:00:00:07' },
+        { prefix = 'fd00::/64', via = ['127.0.0.1:4789'], mac = '02:00:00:00:00:07' },
+    ]";
 
 /// The two fragments of a datagram that is filled with this byte.
 fn halves(ends: [&str; 2], identification: u16, byte: u8, has_checksum: bool) -> [Vec<u8>; 2] {
     let [source, destination] = ends.map(|end| end.parse().unwrap());
-    let mut packet =
-        Packet { source, destination, transport: Transport::Udp, payload: &[byte; 2000] }.to_vec();
-    let mut ip = *ipv4::split(&packet).unwrap().0;
-    (ip.fragment, ip.identification) = (0.into(), identification.into());
-    ip.write_with_checksum(&mut packet[..20]);
+    let mut packet = <IpPacket>::to_vec(&IpPacket {
+        source,
+        destination,
+        transport: Transport::Udp,
+        payload: &[byte; 2000],
+    });
     if !has_checksum {
-        packet[26..28].fill(0);
+        ip::split_mut(&mut packet).unwrap().1[6..8].fill(0);
     }
+    if source.is_ipv4() {
+        packet[4..6].copy_from_slice(&identification.to_be_bytes());
+    }
+    fragment::allow(&mut packet, identification.into());
     let mut pieces = Vec::new();
     fragment::split(&packet, 1500, |piece| pieces.push(piece.to_vec()));
     pieces.try_into().unwrap()
 }
 
-/// How many packets a switch makes of these fragments.
-fn accepted<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> u64 {
-    let tier = Tier::new(&format!("public = ['203.0.113.1']\n{ROUTE}"));
+fn switch_after<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> Switch {
+    let tier = Tier::new(&format!("{CONFIG}\n{ROUTE}"));
     let (mut switch, vni) =
         (Switch::new(SWITCHES[0], applicant(0), 1), tier.cluster.config().edge.vni(Side::Outside));
     tier.order(&mut switch, tier.table());
@@ -37,6 +63,12 @@ fn accepted<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> u64 {
         edge::write_vxlan(&mut datagram, vni, [2; 6], fragment);
         switch.handle_edge(tier.now, tier.now, address(1), &datagram);
     }
+    switch
+}
+
+/// How many packets a switch makes of these fragments.
+fn accepted<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> u64 {
+    let switch = switch_after(fragments);
     counter(&switch, "packets_total") + counter(&switch, "waiting_packets")
 }
 
@@ -47,9 +79,9 @@ fn others(ends: [&str; 2], count: u16) -> Vec<Vec<u8>> {
 
 #[test]
 fn a_servers_fragments_for_two_tenants_are_not_joined() {
-    for (has_checksum, between) in [(true, 0), (true, 40), (false, 40)] {
-        let [one, two] = [0, 1].map(|n| halves([SERVER, PORTS[n]], 0, n as u8, has_checksum));
-        let others = others([SERVER, PORTS[0]], between);
+    for (ports, has_checksum, between) in [(PORTS, true, 0), (PORTS, true, 40), (OWN_PORTS, false, 40)] {
+        let [one, two] = [0, 1].map(|n| halves([SERVER, ports[n]], 0, n as u8, has_checksum));
+        let others = others([SERVER, ports[0]], between);
         assert_eq!(accepted(one.iter().chain(&others).chain(&two)), u64::from(between) + 2);
         assert_eq!(accepted(one[1..].iter().chain(&others).chain(&two[..1])), u64::from(between));
     }
@@ -57,17 +89,35 @@ fn a_servers_fragments_for_two_tenants_are_not_joined() {
 
 #[test]
 fn fragments_may_come_far_apart_if_they_have_a_checksum_and_a_little_if_not() {
-    for (has_checksum, between) in [(true, 100), (false, 32)] {
-        let (own, others) =
-            (halves([SERVER, PORTS[0]], 0, 1, has_checksum), others([SERVER, PORTS[0]], between));
+    for (port, has_checksum, between) in [(PORTS[0], true, 100), (OWN_PORTS[0], false, 32)] {
+        let (own, others) = (halves([SERVER, port], 0, 1, has_checksum), others([SERVER, port], between));
         assert_eq!(accepted(own[1..].iter().chain(&others).chain(&own[..1])), u64::from(between) + 1);
     }
 }
 
-// Known issue: journal/bugs/server-fragments-mix.md
 #[test]
-#[should_panic(expected = "they were joined")]
 fn nor_are_two_that_come_together_with_one_identification_and_no_checksum() {
     let [one, two] = [0, 1].map(|n| halves([SERVER, PORTS[n]], 0, n as u8, false));
     assert_eq!(accepted([&one[0], &two[1]]), 0, "they were joined");
+}
+
+#[test]
+fn fragments_are_refused_and_counted_only_if_they_have_no_checksum_and_tenants_share_their_address() {
+    for (port, is_shared) in [
+        (PORTS[0], true),
+        (OWN_PORTS[0], false),
+        ("203.0.113.3:40000", true),
+        ("198.51.100.1:1", true),
+        ("198.51.100.2:1", false),
+        ("[2001:db8::1]:2", true),
+        ("[2001:db8::2]:1", false),
+    ] {
+        let server = if port.starts_with('[') { "[2001:db8:9::2]:5004" } else { SERVER };
+        assert_eq!(accepted(&halves([server, port], 0, 1, true)), 1, "{port}");
+        let unprotected = halves([server, port], 0, 1, false);
+        let counters = switch_after(&unprotected).counters();
+        let refused = counters.iter().find(|it| it.reason == Some("fragment_without_checksum"));
+        let fates = (accepted(&unprotected), refused.map_or(0, |it| it.value));
+        assert_eq!(fates, (u64::from(!is_shared), u64::from(is_shared)), "{port}");
+    }
 }
