@@ -518,7 +518,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [no-revival](bugs/no-revival.md) (**open**): with no leader and a dead switch, a restarted switch revives no lease
 - [old-copy](bugs/old-copy.md): a switch takes the same incarnation twice, and its packets vanish
 - [oversize-change](bugs/oversize-change.md): one large change left the tier with no leader
-- [own-etcd-rewind](bugs/own-etcd-rewind.md) (**open**): an unmodified etcd votes on an old disk
+- [own-etcd-rewind](bugs/own-etcd-rewind.md): an unmodified etcd votes on an old disk
 - [read-only-disk](bugs/read-only-disk.md): after a power loss, one read-only disk keeps the log down, though two disks are good
 - [recovered-old-build](bugs/recovered-old-build.md): an upgrade is finalized over a switch that runs the old build
 - [refused-backup-writes](bugs/refused-backup-writes.md): a refused backup stopped compaction

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D75"]
-harm = "lost data"
-summary = "On an operator's own etcd, a member on an old disk can lose confirmed changes that no running coordinator puts back."
-when = "A member of an operator's own etcd starts on an old copy of its disk, and makes a quorum with one that lags. Every coordinator that has read the lost changes has restarted too, or is cut off from etcd until another has logged something. Or that disk is from before format 8 was finalized, or older than the snapshot that each coordinator started from."
-effect = "Confirmed changes are gone from the log. Traffic goes on. If a node had acted on them, nothing moves or fails over until a restore, which ends every connection. If not, as with the drain of a spare, no problem is shown."
-remedy = "Use `ferry log-member`. With your own etcd, never put back a disk: remove the member and add it again. After the restore, `ferry history` lists the lost changes of configuration."
+status = "mended"
 +++
 
 # own-etcd-rewind: an unmodified etcd votes on an old disk
@@ -21,34 +14,35 @@ Members A and C confirm a write that B misses. A returns on a disk from before t
 
 ## Fix
 
-It is mended for as long as a coordinator that has read the lost writes is running.
+**A command is confirmed only once every quorum has two members that hold it:** all of three, or four of five. After the leader has answered a change, its API reads the head linearizably through each member,
+which a member answers only when it has applied all that was committed before. If too few answer, the command ends as `unconfirmed`. [The decision](../decisions/unconfirmed-commands.md) has the options.
+
+What the tier decides by itself does not wait, and neither does the effect of a command. Those writes are put back for as long as a coordinator that has read them is running:
 
 - The log's head has a digest of all its batches, so a reader can tell whether a log is an earlier state of the one that it knows.
 - If it is, the coordinator writes its whole state back as a snapshot, in one write. The new head has a term that nobody has led, so no pending write can land on it.
   The election that must follow takes 0.7 s, in which a coordinator that has read further puts back the rest. The log is then in a state that it really had, so this is no worse than a shorter rewind.
 - If the log has gone another way, nothing is overwritten. The coordinator logs an error, forgets its state and reads the log afresh. It used to apply the other history's later batches to its own.
 
-Otherwise [the witnesses](../../docs/design/witnesses.md) keep the log from acting, so no slot gets two owners. The restore that follows
-[compares the log's configuration with the nodes'](../decisions/restore-comparison.md), and lists each lost change.
+Otherwise [the witnesses](../../docs/design/witnesses.md) keep the log from acting, so no slot gets two owners.
 
-## What could still be mended
+## What is not put back
 
 An independent test found two cases in which a running coordinator has the lost writes and puts nothing back, because it cannot show that the log is an earlier state of its own.
 A disk from before format 8 was finalized has no digest. And a coordinator knows no digest from before the last snapshot that it has read.
-It would take comparing the old log's batches, and keeping their hashes in the snapshot. Neither was tried, and the argument below does not cover them.
+It would take comparing the old log's batches, and keeping their hashes in the snapshot. Neither was tried, since no confirmed command depends on it.
 
 ## What nothing in etcd can show
 
 Let every coordinator that read the write be restarted, or out of reach. Take a second run, in which the write was never made. A and B hold the same bytes in both runs, and so does every coordinator that can reach them.
-A client has no say in etcd's election. So nothing that is stored in etcd tells the runs apart, or says what the write was. To confirm a write only once all three members have it would prevent the loss,
-but then nothing could fail over while one member is down.
-
-So it is a limit only if every holder of the write is lost or out of reach. A coordinator that kept its last state on a disk of its own could put it back after a restart too. That was not tried.
+A client has no say in etcd's election. So nothing that is stored in etcd tells the runs apart, or says what the write was. Only waiting for the third member prevents the loss,
+and a failover cannot wait for that.
 
 The witnesses could be made to notice the loss of a command that changed no table, too. That was rejected: they store only a hash, so it would bring nothing back, and the lost drain of a spare would then cost a restore and every connection.
 
 ## Cost
 
+While one member of three is down, every command that changes something exits with status 3. Each makes a TLS connection to every member.
 Up to 16 bytes in each head, and half a megabyte in each coordinator. The snapshot must fit in one request to etcd, or nothing is put back until the limit is raised.
 
 ## An attempt that was undone
@@ -61,8 +55,8 @@ In 15d87ea7 each coordinator kept the batches that it had seen. If it found the 
 
 ## Tests
 
-- `a_coordinator_puts_back_a_confirmed_change_that_etcd_has_lost` in `crates/ferry/tests/log/stock.rs`
+- `a_coordinator_puts_back_a_change_that_etcd_has_lost` in `crates/ferry/tests/log/stock.rs`
 - `the_coordinator_that_has_read_furthest_has_the_last_word` in `crates/protocol/tests/rules/repairs.rs`
 - `a_lost_change_is_put_back_though_a_restarted_coordinator_already_leads` in `crates/protocol/tests/rules/repairs.rs`
 - `a_log_that_has_gone_another_way_is_neither_overwritten_nor_spliced` in `crates/protocol/tests/rules/repairs.rs`
-- `so_does_one_that_has_restarted_since` in `crates/ferry/tests/log/stock.rs`, expected to fail
+- `a_change_is_confirmed_only_once_no_single_old_disk_can_undo_it` in `crates/ferry/tests/log/stock.rs`

@@ -23,7 +23,7 @@ pub fn serve(node: impl FnOnce() -> Result<()>) -> Result<ExitCode> {
 
 fn exit_code(error: &anyhow::Error) -> u8 {
     match error.downcast_ref() {
-        Some(api::Error::Unreachable(_)) => 3,
+        Some(api::Error::Unreachable(_) | api::Error::Unconfirmed(_)) => 3,
         Some(api::Error::Rejected(_) | api::Error::Denied(_)) => 2,
         None if error.is::<ConfigError>() || error.is::<BadInput>() => 2,
         None => 1,

@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::net::{Ipv4Addr, TcpStream};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command};
+use std::process::{Child, Command, Output};
 
 use ferry_node::keys::{self, Keys, Role};
 use ferry_node::log::rpc::{Alarm, Op, Txn};
@@ -304,13 +304,34 @@ async fn a_cluster_that_tells_only_root_who_leads_serves_all_the_same() {
     assert_eq!(settle(&mut store, append(1, None)).await, Reply::Written);
 }
 
-/// Three members, of which two run at a time. The second misses a change, and the first then loses it with its disk.
-/// Gives what `ferry config` prints after that.
-async fn configuration_after_a_rewind(restarts_the_coordinator: bool) -> String {
-    let mut cluster = Cluster::start().await;
-    let host = cluster.host;
-    let peers = [0, 1, 2].map(|n| format!("m{n}=http://{host}:1250{n}")).join(",");
-    let start = |cluster: &mut Cluster, members: [(u8, &str); 2]| {
+/// Three members and a coordinator, which is told of only the first member.
+struct Trio {
+    cluster: Cluster,
+    coordinator: Option<Child>,
+}
+
+impl Trio {
+    /// Founds a tier, and leaves the members stopped, with a copy of the first one's disk in `old`.
+    async fn found() -> Self {
+        let mut trio = Self { cluster: Cluster::start().await, coordinator: None };
+        trio.restart_coordinator();
+        trio.run(&[(0, "a"), (1, "b"), (2, "c")]).await;
+        trio.ask("init --new").await;
+        trio.stop();
+        assert!(trio.cluster.command("cp", "-a a old").status().unwrap().success());
+        fs::write(trio.cluster.file("next.toml"), "mtu = 1444").unwrap();
+        trio
+    }
+
+    fn stop(&mut self) {
+        self.cluster.children.drain(..).for_each(end);
+    }
+
+    /// Runs these members, on these disks, in place of any that run. Returns once the coordinator leads.
+    async fn run(&mut self, members: &[(u8, &str)]) {
+        self.stop();
+        let host = self.cluster.host;
+        let peers = [0, 1, 2].map(|n| format!("m{n}=http://{host}:1250{n}")).join(",");
         for (n, disk) in members {
             let (clients, peer) = (format!("https://{host}:1240{n}"), format!("http://{host}:1250{n}"));
             let line = format!(
@@ -318,46 +339,73 @@ async fn configuration_after_a_rewind(restarts_the_coordinator: bool) -> String 
                  --listen-peer-urls {peer} --initial-advertise-peer-urls {peer} --initial-cluster {peers} \
                  --cert-file server.pem --key-file server.key"
             );
-            cluster.spawn("etcd", &line);
+            self.cluster.spawn("etcd", &line);
         }
-    };
-    let stop_last = |cluster: &mut Cluster, count: usize| {
-        let stopped = cluster.children.drain(cluster.children.len() - count..);
-        stopped.for_each(|mut child| drop(child.kill().and_then(|()| child.wait())));
-    };
-    let ask = async |cluster: &Cluster, command: &str| {
-        let line = format!("{command} --api {host}:7001 --keys east");
-        let output = async || cluster.command(FERRY, &line).output().ok().filter(|it| it.status.success());
-        String::from_utf8(eventually(command, output).await.stdout).unwrap()
-    };
-    let coordinator = format!("coordinator --id 0 --coordinators {host}:7000 --log {host}:12400 --keys east");
-    cluster.spawn(FERRY, &coordinator);
-    start(&mut cluster, [(0, "a"), (1, "b")]);
-    ask(&cluster, "init --new").await;
-    stop_last(&mut cluster, 2);
-    assert!(cluster.command("cp", "-a a old").status().unwrap().success());
-
-    start(&mut cluster, [(0, "a"), (2, "c")]);
-    fs::write(cluster.file("next.toml"), "mtu = 1444").unwrap();
-    ask(&cluster, "config --set next.toml --force").await;
-    stop_last(&mut cluster, 2 + usize::from(restarts_the_coordinator));
-    if restarts_the_coordinator {
-        cluster.spawn(FERRY, &coordinator);
+        eventually("a leader", async || (self.try_once("config").status.code() != Some(3)).then_some(()))
+            .await;
     }
-    start(&mut cluster, [(0, "old"), (1, "b")]);
-    ask(&cluster, "config").await
+
+    fn restart_coordinator(&mut self) {
+        self.coordinator.take().into_iter().for_each(end);
+        let host = self.cluster.host;
+        let line = format!("coordinator --id 0 --coordinators {host}:7000 --log {host}:12400 --keys east");
+        self.cluster.spawn(FERRY, &line);
+        self.coordinator = self.cluster.children.pop();
+    }
+
+    fn try_once(&self, command: &str) -> Output {
+        let line = format!("{command} --api {}:7001 --keys east", self.cluster.host);
+        self.cluster.command(FERRY, &line).output().unwrap()
+    }
+
+    async fn ask(&self, command: &str) -> String {
+        let output = async || Some(self.try_once(command)).filter(|it| it.status.success());
+        String::from_utf8(eventually(command, output).await.stdout).unwrap()
+    }
+
+    /// Makes a change that the second member misses.
+    async fn change_with_a_member_down(&mut self) {
+        self.run(&[(0, "a"), (2, "c")]).await;
+        let output = self.try_once(CHANGE);
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(3), "a change that one old disk can undo is confirmed: {said}");
+        assert!(said.contains("unconfirmed") && said.contains("did not answer: m1"), "{said}");
+        assert!(self.ask("config").await.contains("mtu = 1444"));
+    }
 }
 
-#[tokio::test]
-async fn a_coordinator_puts_back_a_confirmed_change_that_etcd_has_lost() {
-    assert!(configuration_after_a_rewind(false).await.contains("mtu = 1444"));
+impl Drop for Trio {
+    fn drop(&mut self) {
+        self.cluster.children.extend(self.coordinator.take());
+    }
 }
 
-// Known issue: journal/bugs/own-etcd-rewind.md
+const CHANGE: &str = "config --set next.toml --force";
+
+fn end(mut child: Child) {
+    _ = child.kill().and_then(|()| child.wait());
+}
+
+/// The second member misses the change, and the first then loses it with its disk.
 #[tokio::test]
-#[should_panic(expected = "the confirmed change is gone")]
-async fn so_does_one_that_has_restarted_since() {
-    assert!(configuration_after_a_rewind(true).await.contains("mtu = 1444"), "the confirmed change is gone");
+async fn a_coordinator_puts_back_a_change_that_etcd_has_lost() {
+    let mut trio = Trio::found().await;
+    trio.change_with_a_member_down().await;
+    trio.run(&[(0, "old"), (1, "b")]).await;
+    assert!(trio.ask("config").await.contains("mtu = 1444"));
+}
+
+/// No coordinator remembers the change, so only the second member can keep it.
+#[tokio::test]
+async fn a_change_is_confirmed_only_once_no_single_old_disk_can_undo_it() {
+    let mut trio = Trio::found().await;
+    trio.change_with_a_member_down().await;
+    trio.run(&[(0, "a"), (1, "b"), (2, "c")]).await;
+    trio.ask(CHANGE).await;
+    trio.stop();
+    trio.restart_coordinator();
+    trio.run(&[(0, "old"), (1, "b")]).await;
+    assert!(trio.ask("config").await.contains("mtu = 1444"), "the confirmed change is gone");
 }
 
 /// Each change of 1,000 tenants fits etcd's default limit. Four of them do not, and make a snapshot due that does not either.

@@ -18,13 +18,15 @@ fn shown_by(request: &Request, known: &[(Token, String)]) -> Option<Token> {
     scheme.eq_ignore_ascii_case("bearer").then_some(token)
 }
 
-/// Whatever is not listed here needs the operator's token. The configuration does, as it holds the hash key.
+/// A change needs the operator's token. So does reading the configuration, as it holds the hash key.
 fn open_to_viewers(request: &Request) -> bool {
-    match request.uri().path() {
-        "/v1/config" => false,
-        "/v1/plans" | "/v1/flows" | "/v1/flows/list" | "/v1/audit" => true,
-        _ => request.method() == Method::GET,
-    }
+    only_looks(request) && request.uri().path() != "/v1/config"
+}
+
+/// Whether the request changes nothing.
+pub fn only_looks(request: &Request) -> bool {
+    request.method() == Method::GET
+        || matches!(request.uri().path(), "/v1/plans" | "/v1/flows" | "/v1/flows/list" | "/v1/audit")
 }
 
 pub async fn check(State(keys): State<Keys>, mut request: Request, next: Next) -> Response {

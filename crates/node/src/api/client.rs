@@ -33,6 +33,8 @@ use crate::keys::{NodeKeys, Token};
 /// How long one coordinator has to answer. One that is frozen still accepts connections.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
+/// A member of etcd that lags for longer is taken to be down.
+const UNCONFIRMED_AFTER: Duration = Duration::from_secs(3);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 const NO_BODY: Option<&()> = None;
 
@@ -47,6 +49,9 @@ pub enum Error {
     /// A change that was asked for may or may not be in the log.
     #[error("no leader answered: {0}")]
     Unreachable(String),
+    /// The change is in the log, but an operator's own etcd could still lose it.
+    #[error("{0}")]
+    Unconfirmed(String),
 }
 
 /// The leader has changed nothing, and goes on with its search if it is asked again.
@@ -353,6 +358,10 @@ impl Client {
                 request = request.json(body);
             }
             let failure = match self.runtime.block_on(attempt(request.header(IDEMPOTENCY_KEY, &key))) {
+                Ok(Err(Error::Unconfirmed(_))) if progress_at.elapsed() < UNCONFIRMED_AFTER => {
+                    std::thread::sleep(RETRY_AFTER);
+                    continue;
+                }
                 Ok(answer) => return answer,
                 Err(failure) => failure,
             };
@@ -389,6 +398,7 @@ async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result
         StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT => {
             Ok(Err(Error::Rejected(problem.error)))
         }
+        super::unconfirmed::STATUS => Ok(Err(Error::Unconfirmed(problem.error))),
         _ if is_unfinished => Err(Unfinished(problem).into()),
         _ => Err(anyhow!(problem.error)),
     }

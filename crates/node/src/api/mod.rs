@@ -21,6 +21,7 @@ mod survey;
 mod tenants;
 #[cfg(test)]
 mod tests;
+mod unconfirmed;
 mod upgrade;
 mod vips;
 

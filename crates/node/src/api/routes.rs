@@ -246,6 +246,10 @@ pub fn document() -> openapi::OpenApi {
             "503",
             "No coordinator leads. A change may or may not be in the log: send it again, with the same key",
         ),
+        (
+            "504",
+            "Unconfirmed. The change is in the log, but too few members of your own etcd have it: send it again, with the same key",
+        ),
     ]
     .map(|(status, meaning)| {
         let problem = Content::new(Some(Ref::from_schema_name("Problem")));

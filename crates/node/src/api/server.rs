@@ -28,9 +28,9 @@ use tokio_rustls::LazyConfigAcceptor;
 use super::crowding::{Caller, Standing, announcement, first_to_go};
 use super::failure::Failure;
 use super::looking::Coordinators;
-use super::{Endpoint, KeySources, auth, page, relay, routes};
+use super::{Endpoint, KeySources, auth, page, relay, routes, unconfirmed};
 use crate::keys::{KeySet, Keys, Token};
-use crate::log::Trouble;
+use crate::log::{Access, Trouble};
 use crate::streams::Target;
 
 /// For each of a handshake, a request's head, and its body.
@@ -109,6 +109,7 @@ impl Server {
             .route_layer(Extension(Coordinators(coordinators)))
             .route_layer(Extension(endpoints.clone()))
             .route_layer(Extension(sources))
+            .route_layer(from_fn(unconfirmed::check))
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
             .route_layer(from_fn_with_state((endpoints, log), relay::to_leader))
             .route_layer(from_fn_with_state(keys.clone(), auth::check))
@@ -125,6 +126,11 @@ impl Server {
                 )
             });
         Ok(Self { keys, router })
+    }
+
+    /// If this log is on an operator's own etcd, a change is confirmed only once no single old disk can undo it.
+    pub fn confirming_changes_in(self, log: Access) -> Self {
+        Self { router: self.router.layer(Extension(Arc::new(log))), ..self }
     }
 
     /// Serves on a thread of its own, for as long as the process lives.

@@ -5,6 +5,7 @@ pub mod backup;
 mod cluster;
 pub mod member;
 mod migration;
+pub mod replication;
 pub mod rpc;
 pub mod schema;
 mod store;
