@@ -38,7 +38,7 @@ pub struct Target {
         requires = "keys"
     )]
     api: Vec<SocketAddr>,
-    /// A folder with the tier's ca.pem, and operator.token or viewer.token.
+    /// A folder with the tier's ca.pem, and operator.token or viewer.token. It goes with --api.
     #[arg(long, global = true, env = "FERRY_KEYS", value_name = "DIR")]
     keys: Option<PathBuf>,
     /// A token to use in place of those in --keys. Other users can see a flag, so prefer the variable.
@@ -55,11 +55,22 @@ impl Target {
         self.api.is_empty()
     }
 
+    /// Without --api, --keys may only name the local tier's own. Whoever gives others means another tier.
     pub fn keys(&self) -> Result<PathBuf> {
-        match &self.keys {
-            Some(keys) if !self.api.is_empty() => Ok(keys.clone()),
-            _ => Ok(Folder::new(self.local.path())?.keys()),
+        let Some(given) = &self.keys else { return Ok(Folder::new(self.local.path())?.keys()) };
+        let is_local_tiers = || {
+            let own = Folder::new(self.local.path()).ok()?.keys();
+            Some(given.canonicalize().ok()? == own.canonicalize().ok()?)
+        };
+        if self.is_local() && is_local_tiers() != Some(true) {
+            bail!(BadInput(anyhow!(
+                "--keys: {} does not hold the keys of a tier in {}; name that tier's coordinators with --api, or else \
+                 leave out --keys and unset FERRY_KEYS",
+                given.display(),
+                self.local.path().display()
+            )));
         }
+        Ok(given.clone())
     }
 
     pub fn client(&self) -> Result<Client> {

@@ -115,6 +115,21 @@ fn bad_commands_and_strangers_change_nothing() {
 }
 
 #[test]
+fn the_keys_of_another_tier_are_not_taken_for_those_of_the_local_one() {
+    let (_turn, shell) = (take_turn(), Shell::new());
+    shell.ok("up");
+    shell.ok("keys other --hosts 127.0.0.1");
+    let roots =
+        || [".ferry/keys", "other"].map(|dir| fs::read(shell.dir().join(dir).join("ca.pem")).unwrap());
+    let before = (roots(), operations(&shell));
+    for line in ["keys rotate --unchecked", "scale 3", "status"] {
+        shell.fails(&format!("{line} --keys other"), 2, "name that tier's coordinators with --api");
+    }
+    assert!((roots(), operations(&shell)) == before, "one of the tiers was changed");
+    shell.ok("status --keys ./.ferry/keys/");
+}
+
+#[test]
 fn a_node_with_a_bad_option_says_which() {
     let (shell, rest) = (Shell::new(), "--id 0 --coordinators 127.0.0.1:1 --keys .");
     shell.fails(&format!("switch --edge nowhere --listen 127.0.0.1:0 {rest}"), 2, "--edge: cannot resolve");
