@@ -217,10 +217,13 @@ class Nodes:
         return [(int(row[1][-4:], 16), int(row[2][-4:], 16), row[9]) for row in rows if f"socket:[{row[9]}]" in own]
 
     def is_alive(self, name):
+        """A process shows as a zombie once its first thread has ended, but keeps its sockets until the last has."""
         try:
-            return ") Z " not in Path(f"/proc/{self.pids[name]}/stat").read_text()
+            fields = Path(f"/proc/{self.pids[name]}/stat").read_text().rpartition(") ")[2].split()
         except OSError:
             return False
+        state, threads = fields[0], fields[17]
+        return (state, threads) != ("Z", "1")
 
     def dead(self):
         return [name for name in self.pids if not self.is_alive(name)]
