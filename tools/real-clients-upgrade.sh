@@ -65,10 +65,12 @@ upgrade() {
     says "Every node speaks" ./ferry upgrade
     says "No node speaks a newer one" ./ferry upgrade finalize
     ferry=$NEXT
-    # Only now may the new key be set, and do moves carry the new field.
-    ./ferry config | sed '/^rehearsal/d; /^\[limits\]$/a rehearsal = 1' > next.toml
-    ./ferry config --set next.toml
-    says "rehearsal = 1" ./ferry config
+    # The pretended next release has a new key. Only now may that be set, and do moves carry its new field.
+    if [[ $NEXT == */ferry-next ]]; then
+        ./ferry config | sed '/^rehearsal/d; /^\[limits\]$/a rehearsal = 1' > next.toml
+        ./ferry config --set next.toml
+        says "rehearsal = 1" ./ferry config
+    fi
     says "The rotation is complete" ./ferry keys rotate
     ./ferry keys status
     ./ferry scale 4

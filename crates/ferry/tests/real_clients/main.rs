@@ -13,12 +13,15 @@ use ferry_wire::api::{Goal, History, Operation, Outcome};
 
 use self::capture::{Capture, Flow, Packet};
 
+const FERRY: &str = env!("CARGO_BIN_EXE_ferry");
 const IPERF3_PORTS: [u16; 2] = [5201, 5203];
 
 #[test]
 fn real_clients_do_not_notice_a_rescale_even_from_instances_that_are_further_away() {
-    let done: Vec<_> =
-        judge("rescale", "0 1").into_iter().map(|it| (it.goal, it.outcome, it.flows_moved > 0)).collect();
+    let done: Vec<_> = judge("rescale", "0 1", &[])
+        .into_iter()
+        .map(|it| (it.goal, it.outcome, it.flows_moved > 0))
+        .collect();
     let expected = [(2, false), (5, true), (1, true)];
     assert_eq!(
         done,
@@ -28,7 +31,7 @@ fn real_clients_do_not_notice_a_rescale_even_from_instances_that_are_further_awa
 
 #[test]
 fn real_clients_do_not_notice_upgrades_or_a_new_configuration() {
-    let done = judge("upkeep", "");
+    let done = judge("upkeep", "", &[]);
     let count = |of: fn(&Goal) -> bool| {
         done.iter().filter(|it| of(&it.goal) && it.outcome == Some(Outcome::Complete)).count()
     };
@@ -42,7 +45,17 @@ fn real_clients_do_not_notice_a_new_format_its_rollback_or_new_keys() {
     let turn = take_turn();
     assert!(Command::new(env!("CARGO")).args(build.split(' ')).status().unwrap().success());
     drop(turn);
-    let done = judge("upgrade", "");
+    upgrade(FERRY.as_ref(), &Path::new(env!("CARGO_TARGET_TMPDIR")).join("../debug/examples/ferry-next"));
+}
+
+#[test]
+#[ignore = "needs the last release's program in OLD_FERRY"]
+fn real_clients_do_not_notice_an_upgrade_from_the_last_release() {
+    upgrade(std::env::var("OLD_FERRY").expect("OLD_FERRY").as_ref(), FERRY.as_ref());
+}
+
+fn upgrade(from: &Path, to: &Path) {
+    let done = judge("upgrade", "", &[("FERRY", from), ("NEXT", to)]);
     let drains = done.iter().filter(|it| matches!(it.goal, Goal::Drain(_)));
     assert!(drains.filter(|it| it.flows_moved > 0).count() >= 3, "{done:#?}");
     assert!(done.iter().all(|it| it.outcome == Some(Outcome::Complete)), "{done:#?}");
@@ -55,14 +68,14 @@ fn take_turn() -> MutexGuard<'static, ()> {
 }
 
 /// Runs the script, compares what came out with what went in, and returns the tier's operations.
-fn judge(during: &str, far: &str) -> Vec<Operation> {
+fn judge(during: &str, far: &str, programs: &[(&str, &Path)]) -> Vec<Operation> {
     let _turn = take_turn();
     let dir = tempfile::tempdir().unwrap().keep();
     let mut script = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../tools/real-clients"));
     let run = script
         .arg(&dir)
-        .env("FERRY", env!("CARGO_BIN_EXE_ferry"))
-        .env("NEXT", Path::new(env!("CARGO_TARGET_TMPDIR")).join("../debug/examples/ferry-next"))
+        .env("FERRY", FERRY)
+        .envs(programs.iter().copied())
         .envs([("DURING", during), ("FAR", far)])
         .output()
         .unwrap();
