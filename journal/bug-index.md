@@ -112,6 +112,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [impatient-search](bugs/impatient-search.md): a command gave up a search for flows that was making progress
 - [in-force](bugs/in-force.md): `ferry config` says "in force everywhere" while a switch has not got the change
 - [keyless-search](bugs/keyless-search.md): a request carried on another's search for ports, and ended a connection
+- [keys-flag-ignored](bugs/keys-flag-ignored.md): without `--api`, a command ignored `--keys` and acted on the local tier
 - [kill-twice](bugs/kill-twice.md): a kill that was repeated with its key ended later connections
 - [lost-host](bugs/lost-host.md): a roll could not get past a host that never came back
 - [nat-log-tail](bugs/nat-log-tail.md): a killed instance loses the NAT log's last lines
@@ -127,7 +128,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Configuration
 
-- [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [crowded-search](bugs/crowded-search.md): other tenants' flows hid the one that a new backend would end
 - [cut-config](bugs/cut-config.md): a file that was cut short near its end was accepted
 - [default-slots](bugs/default-slots.md): with one public address, the default `slots` left each 1,000 ports and not the promised 1,500
@@ -538,6 +538,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Other
 
+- [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [lost-at-vip](bugs/lost-at-vip.md) (**open**): audits lose a few UDP packets to a VIP, which no switch shed
+- [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port

@@ -17,4 +17,4 @@ Both use the active format.
 None.
 
 ## Tests
-- `in_format_7_a_route_cannot_lose_hosts_and_migrate_at_once_since_the_others_flows_would_end_unannounced` in `crates/protocol/tests/rules/edits.rs`
+- Its test of format 7 went when [no node worked in that any more](../decisions/leaving-format-7.md).

@@ -20,6 +20,6 @@ A removal no longer waits behind an addition. If the only backend is removed whi
 
 ## Tests
 - `a_removal_takes_effect_while_another_change_waits_for_a_switch` in `crates/protocol/tests/rules/edits.rs`
-- `in_format_7_it_is_refused_and_changes_nothing` in `crates/protocol/tests/rules/edits.rs`
+- Its test of format 7 went when [no node worked in that any more](../decisions/leaving-format-7.md).
 - `an_edit_that_is_refused_changes_nothing_and_stays_refused` in `crates/protocol/tests/rules/edits.rs`
 - `a_vip_command_changes_no_more_than_it_says` in `crates/ferry/tests/commands/watching/editing.rs`

@@ -22,4 +22,4 @@ A datagram that must be cut has 32 more bytes in each piece, and one more pass o
 
 ## Tests
 - `nor_does_one_whose_forger_has_seen_the_first` in `crates/node/src/driver/instance_link/tests.rs`
-- `the_pieces_of_format_7_have_no_seal_and_are_still_taken` in `crates/node/src/driver/instance_link/tests.rs`
+- Its test of format 7 went when [no node worked in that any more](../decisions/leaving-format-7.md).

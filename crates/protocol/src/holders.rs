@@ -7,8 +7,6 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::Duration;
 
-use ferry_wire::config::{Backend, BackendState, Vip};
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::packet::ip;
 use ferry_wire::removal::Removal;
 use ferry_wire::table::{RoutingTable, Version};
@@ -52,17 +50,6 @@ struct VipHolder {
     left_at: Option<Time>,
     /// Whether its flows were ended, and not left to drain.
     is_removed: bool,
-    /// Only in format 7, which removes a VIP by ending each backend's flows: its backends, and whether it has done that.
-    ended: HashMap<SocketAddr, bool>,
-}
-
-impl VipHolder {
-    /// Whether `vip` is another than this one. A VIP whose backends are only replaced goes on listing them, as gone.
-    fn is_removed_before(&self, vip: &Vip) -> bool {
-        let is_listed = |it: &Backend| it.state == BackendState::Gone && self.ended.contains_key(&it.address);
-        let has_ended_all = !self.ended.is_empty() && self.ended.values().all(|&it| it);
-        self.is_removed || has_ended_all && !vip.backends.iter().any(is_listed)
-    }
 }
 
 impl Holders {
@@ -82,14 +69,6 @@ impl Holders {
                 Removal::Vip { vip, protocol } => {
                     for &one in protocol.each() {
                         self.vips.entry((vip, one as u8)).and_modify(|holder| holder.is_removed = true);
-                    }
-                    continue;
-                }
-                Removal::Backend { vip, backend, protocol } => {
-                    for &one in protocol.each() {
-                        if let Some(holder) = self.vips.get_mut(&(vip, one as u8)) {
-                            holder.ended.entry(backend).and_modify(|it| *it = true);
-                        }
                     }
                     continue;
                 }
@@ -135,16 +114,13 @@ impl Holders {
                 let (since, has_changed) = match self.vips.get(&service) {
                     None => (Time::ZERO, false),
                     Some(was) if was.network != network => (now, true),
-                    Some(was) if was.is_removed_before(vip) => (was.left_at.unwrap_or(now), true),
+                    Some(was) if was.is_removed => (was.left_at.unwrap_or(now), true),
                     Some(was) => (was.since, false),
                 };
                 if has_changed {
                     self.changed_at = now;
                 }
-                let backends = vip.backends.iter().take_while(|_| table.format == FIRST_TAGGED);
-                let ended = backends.map(|it| (it.address, it.state == BackendState::Gone)).collect();
-                self.vips
-                    .insert(service, VipHolder { network, since, left_at: None, is_removed: false, ended });
+                self.vips.insert(service, VipHolder { network, since, left_at: None, is_removed: false });
             }
         }
     }

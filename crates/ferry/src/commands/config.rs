@@ -10,10 +10,10 @@ use anyhow::{Result, bail, ensure};
 use ferry_node::api::{Client, Error};
 use ferry_node::config_file::{self, LAST_LINE, Replacement};
 use ferry_wire::api::ConfigChange;
-use ferry_wire::config::{Backend, Vip, VipId, VipName, VipProtocol};
+use ferry_wire::config::{Backend, Vip, VipName};
 use ferry_wire::{Config, ConfigError, ConfigFile};
 
-use super::vip::end_flows_in_format_7;
+use super::vip::check_format;
 use crate::print::{self, Format};
 use crate::target::Target;
 
@@ -128,6 +128,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let removed = args.edit.as_ref().and_then(Edit::removed).filter(|_| applies);
     let (old, config) = if applies && removed.is_none() { client.edit_config(change) } else { preview() }?;
     if let Some((address, backends)) = removed {
+        check_format(&client)?;
         client.remove_vip(VipName { address, protocol: None }, backends, true)?;
     }
     let differences = config.differences(&old);
@@ -147,12 +148,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     if applies {
         wait_until_in_force(&client, args.wait)?;
-        if let Some((address, backends)) = removed
-            && let Some(failure) =
-                end_flows_in_format_7(&client, VipId { address, protocol: VipProtocol::Both }, backends)?
-        {
-            return Ok(failure);
-        }
     }
     if args.diff {
         return Ok(ExitCode::SUCCESS);

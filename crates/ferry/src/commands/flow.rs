@@ -141,19 +141,6 @@ fn list(client: &Client, select: Selector, limit: u32, format: &Format) -> Resul
     Ok(exit_code(&survey))
 }
 
-/// Ends the flows of backends or a VIP that have just left the configuration. Gives an exit code if some may be left.
-pub fn end_removed(client: &Client, removed: impl IntoIterator<Item = Selector>) -> Result<Option<ExitCode>> {
-    let mut code = None;
-    for select in removed {
-        let survey = client.kill_flows(select)?;
-        print_killed(&mut io::stderr(), &survey)?;
-        if !survey.unseen.is_empty() {
-            code = Some(INCOMPLETE.into());
-        }
-    }
-    Ok(code)
-}
-
 fn exit_code(survey: &Survey) -> ExitCode {
     if survey.unseen.is_empty() { ExitCode::SUCCESS } else { INCOMPLETE.into() }
 }

@@ -6,18 +6,14 @@ use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Result, ensure};
-use ferry_node::api::{Client, Method};
-use ferry_wire::ConfigError;
+use ferry_node::api::{Client, Error, Method};
 use ferry_wire::config::{
-    Affinity, Backend, BackendState, HealthCheck, Vip, VipId, VipName, VipProtocol, VipStatus,
+    Affinity, Backend, BackendState, HealthCheck, Vip, VipName, VipProtocol, VipStatus,
 };
-use ferry_wire::format::FIRST_TAGGED;
-use ferry_wire::removal::unclaimed_protocols;
-use ferry_wire::selector::Selector;
+use ferry_wire::{ConfigError, FORMATS};
 use serde_json::{Value, json};
 
 use super::config::wait_until_in_force;
-use super::flow;
 use crate::print::Format;
 use crate::target::Target;
 
@@ -128,7 +124,6 @@ impl Settings {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = args.target.client()?.with_force(args.force);
-    let mut removed = None;
     let change = match args.action {
         Action::List => return args.format.print(&client.vips()?, |out, vips| print(out, vips)),
         Action::Show { vip } => {
@@ -167,7 +162,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
             client.change_vip(Method::PATCH, vip, &[], &Value::from_iter(given))?
         }
         Action::Remove { vip } => {
-            removed = Some(client.vip(vip)?.config.id());
+            check_format(&client)?;
+            // The API takes a VIP that is not listed, but here it is more likely mistyped.
+            client.vip(vip)?;
             client.remove_vip(vip, &[], false)?
         }
         Action::AddBackend { of, weight } => {
@@ -191,16 +188,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 let fix = format!("{vip} has no {address}; `ferry vip show {vip}` lists them");
                 ensure!(listed.iter().any(|it| it.address == *address), ConfigError::new("backends", fix));
             }
+            check_format(&client)?;
             client.remove_vip(vip, &backends, false)?
         }
     };
     change.differences.iter().for_each(|line| eprintln!("{line}"));
     wait_until_in_force(&client, args.wait)?;
-    if let Some(vip) = removed
-        && let Some(failure) = end_flows_in_format_7(&client, vip, &[])?
-    {
-        return Ok(failure);
-    }
     args.format.print(&change.differences, |out, differences| {
         match change.changed || !differences.is_empty() {
             true => writeln!(out, "The change is in force everywhere."),
@@ -209,24 +202,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })
 }
 
-/// Until an upgrade is finalized, the log can end only the flows of backends that it names. This kills the rest, and gives an
-/// exit code if some may be left.
-pub fn end_flows_in_format_7(
-    client: &Client,
-    vip: VipId,
-    backends: &[SocketAddr],
-) -> Result<Option<ExitCode>> {
-    if client.status()?.format != FIRST_TAGGED {
-        return Ok(None);
+/// A tier of a format that this build no longer speaks would take a removal, and leave some of its flows open.
+pub fn check_format(client: &Client) -> Result<(), Error> {
+    match client.status()?.format {
+        format if format < FORMATS.oldest => FORMATS.check(format).map_err(Error::Rejected),
+        _ => Ok(()),
     }
-    let protocol = match unclaimed_protocols(&client.config()?, vip).each() {
-        &[only] => Some(only),
-        _ => None,
-    };
-    let select =
-        |backend| Selector { vip: Some(vip.address.into()), backend, protocol, ..Selector::default() };
-    let named = backends.iter().map(|&backend| Some(backend.into()));
-    flow::end_removed(client, named.chain(backends.is_empty().then_some(None)).map(select))
 }
 
 fn print(out: &mut dyn Write, vips: &[VipStatus]) -> io::Result<()> {

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 
 use ferry_wire::Time;
-use ferry_wire::format::FIRST_TAGGED;
 
 use super::Slot;
 use crate::Context;
@@ -53,7 +52,7 @@ impl Slot {
         let (now_ns, taken_at) = (self.clock.read_ns(cx.now), self.clock.set_at());
         let settled_ns = self.settled_ns(Class::Udp, now_ns, cx);
         let Context { policy, old_senders: OldSenders(watches), .. } = cx;
-        if policy.format == FIRST_TAGGED || !policy.pool.is_held_for_all(port) || self.has_udp_flow(port) {
+        if !policy.pool.is_held_for_all(port) || self.has_udp_flow(port) {
             return None;
         }
         if let Some(watch) = watches.get(&port).filter(|it| it.taken_at == taken_at) {

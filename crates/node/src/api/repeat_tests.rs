@@ -11,7 +11,7 @@ use ferry_wire::api::{Request, Response};
 use ferry_wire::config::{Backend, Vip};
 use ferry_wire::survey::{Answer, Sight, Step};
 use ferry_wire::view::{SlotMap, SlotStatus};
-use ferry_wire::{ConfigFile, CoordinatorId, Epoch, Incarnation, Owner, VERSION, WorkerId};
+use ferry_wire::{ConfigFile, CoordinatorId, Epoch, Incarnation, Owner, WorkerId};
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -116,7 +116,7 @@ fn a_kill_whose_leader_is_replaced_after_the_walk_does_not_walk_again() {
         }
         Request::Kill { outcome, .. } => {
             if let Some(killed) = outcome.filter(|_| logged.recall(&request).is_none()) {
-                logged.add(receipts::receipt(&request, &receipts::of_kill(killed, VERSION)).unwrap());
+                logged.add(receipts::receipt(&request, &ferry_wire::log::Verdict::Killed(killed)).unwrap());
             }
             Response::Killed(logged.recall(&request).as_ref().map(receipts::killed))
         }

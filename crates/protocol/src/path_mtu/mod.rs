@@ -19,7 +19,6 @@ use std::time::Duration;
 use ferry_wire::api::LinkFault;
 use ferry_wire::datagram::{BASE_MTU, BASE_PAYLOAD_BYTES, Header, Malformed, Piece, payload_bytes};
 use ferry_wire::event::Event;
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::message::News;
 use ferry_wire::table::RoutingTable;
 use ferry_wire::{NodeId, Owner, Peer, Time, WorkerId};
@@ -51,8 +50,6 @@ pub struct Fabric {
     reassembly: Reassembly<Peer>,
     /// Only a switch has any.
     pub relays: Relays,
-    /// Whether every relay takes sealed pieces.
-    seals_pieces: bool,
     /// Whether this turn sends what may become a repair, so that its runs must be noted.
     may_repair: bool,
 }
@@ -75,7 +72,6 @@ impl Fabric {
         }
         if let NodeId::Switch(me) = me {
             self.relays.follow(me, table);
-            self.seals_pieces = table.format > FIRST_TAGGED;
         }
         self.due = now;
     }
@@ -197,8 +193,7 @@ impl Fabric {
     /// See [`Machine::relay`](crate::Machine::relay).
     pub fn relay(&self, now: Time, to: Owner) -> Option<Relay> {
         let (relay, address) = self.relays.of(now, to, |worker| self.narrowed.contains_key(&worker))?;
-        let sealed_for = self.seals_pieces.then_some(relay);
-        Some(Relay { address, payload_bytes: payload_bytes(self.configured_mtu, address), sealed_for })
+        Some(Relay { address, payload_bytes: payload_bytes(self.configured_mtu, address), worker: relay })
     }
 
     /// What the last search of the path to a worker came to.

@@ -21,8 +21,8 @@ pub struct Relay {
     pub address: SocketAddr,
     /// The most that the path carries in one datagram, besides a seal.
     pub payload_bytes: usize,
-    /// The worker at that address, for which each piece is to be sealed. None in format 7, whose builds take no such pieces.
-    pub sealed_for: Option<Owner>,
+    /// The worker at that address, for which each piece is to be sealed.
+    pub worker: Owner,
 }
 
 /// The choices of one switch. A worker that is alone in its instance, or in a small tier, is not listed.

@@ -3,7 +3,6 @@
 use ferry_wire::Time;
 use ferry_wire::datagram::Header;
 use ferry_wire::event::Event;
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::message::{Delay, News};
 use ferry_wire::table::Version;
 
@@ -54,10 +53,7 @@ impl Worker {
         } else if now >= leaving.ask_at || done_as_of != leaving.done_as_of {
             (leaving.ask_at, leaving.done_as_of) = (now + state.timing.report(), done_as_of);
             // Otherwise a leader that does not hear this worker would take its exit for a crash.
-            if unused
-                && now - leaving.answered_at >= state.timing.report()
-                && self.membership.table().format > FIRST_TAGGED
-            {
+            if unused && now - leaving.answered_at >= state.timing.report() {
                 for to in state
                     .directory
                     .switches()

@@ -9,7 +9,6 @@ use ferry_wire::log::{self, Record, Reply};
 use ferry_wire::removal::Removal;
 use ferry_wire::tenant::TenantEdit;
 
-use crate::gateways::with_gateways;
 use crate::tier::*;
 use crate::upkeep::Bench;
 
@@ -82,7 +81,7 @@ fn is_refusal(response: &Response) -> bool {
 
 #[test]
 fn a_removal_that_comes_again_does_not_undo_a_later_change() {
-    for mut bench in [7, 8].map(in_format) {
+    for mut bench in [8, 9].map(in_format) {
         let first = bench.ask(remove(&[backend(2)], "remove"));
         assert!(matches!(&first, Response::Differences(Some(lines)) if lines.len() == 1), "{first:?}");
         assert!(bench.has_ended(2) && bench.cluster().config().vips[0].backends.len() == 1);
@@ -103,15 +102,6 @@ fn a_removal_takes_effect_while_another_change_waits_for_a_switch() {
     assert_eq!(bench.backends(), [backend(1)]);
     bench.spread_to(&SWITCHES, &[]);
     assert_eq!(bench.backends(), [1, 3].map(backend));
-}
-
-#[test]
-fn in_format_7_it_is_refused_and_changes_nothing() {
-    let mut bench = in_format(7);
-    bench.ask(edit(add(&[backend(3)]), &[], "add"));
-    assert!(is_refusal(&bench.ask(remove(&[backend(2)], "remove"))));
-    bench.spread_to(&SWITCHES, &[]);
-    assert_eq!((bench.backends(), bench.has_ended(2)), ([1, 2, 3].map(backend).into(), false));
 }
 
 #[test]
@@ -141,7 +131,7 @@ fn an_edit_that_is_refused_changes_nothing_and_stays_refused() {
 
 #[test]
 fn the_key_of_a_kill_recalls_whether_it_was_complete() {
-    for (format, is_complete) in [(7, false), (7, true), (8, false), (8, true)] {
+    for (format, is_complete) in [(8, false), (8, true), (9, false), (9, true)] {
         let mut bench = in_format(format);
         let kill = |outcome| Request::Kill {
             select: Box::default(),
@@ -175,10 +165,6 @@ fn a_retired_address_serves_nobody_else_while_its_new_tenant_waits_for_a_switch(
     assert_eq!(in_force(&bench), (0, true));
     bench.spread_to(&SWITCHES, &[]);
     assert_eq!(in_force(&bench), (2, false));
-
-    let mut bench = in_format(7);
-    let refused = [both, "public = ['203.0.113.2']", both].map(|it| is_refusal(&bench.set_acme(it)));
-    assert_eq!((refused, in_force(&bench)), ([true, false, false], (2, false)));
 }
 
 #[test]
@@ -231,17 +217,6 @@ fn the_removal_of_a_vip_does_not_make_the_table_forget_one_that_a_node_lacks() {
         bench.spread_to(&SWITCHES, &[A, B, C]);
         assert!(!is_refusal(&bench.ask(remove(&[], "late"))) && bench.has_ended(2));
     }
-}
-
-#[test]
-fn in_format_7_a_route_cannot_lose_hosts_and_migrate_at_once_since_the_others_flows_would_end_unannounced() {
-    let mut tier = Tier::new("");
-    tier.log(Record::Finalized { format: 7 });
-    tier.cluster.apply(&Record::Configured { config: with_gateways(&[("10.0.0.0/16", 1, 1)], "").into() }, 0);
-    tier.cluster.apply(&Record::Spread, 0);
-    let config = with_gateways(&[("10.0.0.0/16", 3, 1), ("10.0.7.0/24", 2, 2)], "").into();
-    let answer = Bench::new(tier).ask(Request::Configure { config, terms: ChangeTerms::forced(), key: None });
-    assert!(format!("{answer:?}").contains("make that two changes"), "{answer:?}");
 }
 
 #[test]

@@ -8,8 +8,7 @@
 //! ```
 //!
 //! A whole that exceeds the MTU is cut into equal pieces, which make one trip through each kernel (GSO and GRO).
-//! Each of those datagrams is sealed for the relay, so that no forged piece can spoil a whole. Format 7 sends them with no seal.
-//! The relay puts such pieces together apart from the sealed ones, which they can neither change nor crowd out.
+//! Each of those datagrams is sealed for the relay, so that no forged piece can spoil a whole.
 //!
 //! # Invariants
 //!
@@ -86,7 +85,7 @@ impl Joiner {
             let number: [u8; NUMBER_BYTES] = rand::random();
             // `Piece::all` leaves room for a payload's header, which these lack, as they do a seal.
             let room = relay.payload_bytes + seal::OVERHEAD + HEADER_BYTES - 1 - NUMBER_BYTES;
-            let sealed_for = relay.sealed_for.filter(|_| Piece::all(self.whole.len(), room).len() > 1);
+            let sealed_for = (Piece::all(self.whole.len(), room).len() > 1).then_some(relay.worker);
             for piece in Piece::all(self.whole.len(), room - sealed_for.map_or(0, |_| seal::OVERHEAD)) {
                 let write = |out: &mut Vec<u8>| {
                     out.push(JOINED);
@@ -121,7 +120,6 @@ pub(super) struct Splitter {
     thread: u8,
     mailboxes: Mailboxes,
     reassembly: Reassembly<Peer>,
-    unsealed: Reassembly<SocketAddr>,
     /// The parts that have yet to be posted, for each thread.
     unposted: Vec<Vec<u8>>,
     /// What has been taken from this worker's own mailbox, and how much of that has been read.
@@ -135,8 +133,8 @@ pub(super) struct Splitter {
 impl Splitter {
     pub fn new(thread: u8, mailboxes: Mailboxes) -> Self {
         let unposted = vec![Vec::new(); mailboxes.threads()];
-        let (reassembly, unsealed, taken) = Default::default();
-        Self { thread, mailboxes, reassembly, unsealed, unposted, taken, read_bytes: 0, relayed: 0, drops: 0 }
+        let (reassembly, taken) = Default::default();
+        Self { thread, mailboxes, reassembly, unposted, taken, read_bytes: 0, relayed: 0, drops: 0 }
     }
 
     pub fn is_joined(datagram: &[u8]) -> bool {
@@ -152,7 +150,6 @@ impl Splitter {
         &mut self,
         now: Time,
         pieces: &mut Seal,
-        from: SocketAddr,
         datagram: &mut [u8],
         handle: impl FnMut(&mut [u8]),
     ) -> Result<(), Rejection> {
@@ -160,14 +157,13 @@ impl Splitter {
             [SEALED_PIECE, ..] => pieces.open(datagram).map(|(sender, piece)| (Some(sender), piece))?,
             _ => (None, datagram),
         };
-        self.take_apart(now, sender, from, datagram, handle).map_err(|_| Rejection::Malformed)
+        self.take_apart(now, sender, datagram, handle).map_err(|_| Rejection::Malformed)
     }
 
     fn take_apart(
         &mut self,
         now: Time,
         sender: Option<Peer>,
-        from: SocketAddr,
         datagram: &mut [u8],
         mut handle: impl FnMut(&mut [u8]),
     ) -> Result<(), Malformed> {
@@ -177,11 +173,8 @@ impl Splitter {
         let (start, mut reassembled) = (body.len() - share.len(), Vec::new());
         if piece.count > 1 {
             let number = u32::from_le_bytes(*number).into();
-            let whole = match sender {
-                Some(sender) => self.reassembly.add(now, sender, number, body),
-                None => self.unsealed.add(now, from, number, body),
-            };
-            reassembled = whole?.unwrap_or_default();
+            let sender = sender.ok_or(Malformed::OutOfRange)?;
+            reassembled = self.reassembly.add(now, sender, number, body)?.unwrap_or_default();
         }
         let mut whole = if piece.count > 1 { &mut reassembled[..] } else { &mut body[start..] };
         while !whole.is_empty() {
@@ -200,7 +193,6 @@ impl Splitter {
     /// Gives the other workers their parts.
     pub fn post(&mut self, now: Time) {
         self.reassembly.expire(now);
-        self.unsealed.expire(now);
         for (thread, parts) in (0..).zip(&mut self.unposted).filter(|(_, parts)| !parts.is_empty()) {
             if !self.mailboxes.post(thread, parts) {
                 let mut dropped = &mut parts[..];

@@ -23,14 +23,10 @@ fn address(port: u16) -> SocketAddr {
 
 /// Joins these sealed datagrams, each for its thread, for a path with this MTU.
 fn join(sealed: &[(u8, Vec<u8>)], mtu: u16) -> Vec<Vec<u8>> {
-    join_for(Some(RELAY), sealed, mtu)
-}
-
-fn join_for(sealed_for: Option<Owner>, sealed: &[(u8, Vec<u8>)], mtu: u16) -> Vec<Vec<u8>> {
     let (mut joiner, payload_bytes) =
         (Joiner::default(), ferry_wire::datagram::payload_bytes(mtu, address(1)));
     for (position, &(thread, ref bytes)) in sealed.iter().enumerate() {
-        let relay = Relay { address: address(1), payload_bytes, sealed_for };
+        let relay = Relay { address: address(1), payload_bytes, worker: RELAY };
         joiner.add(Part { relay, position, thread, header: *bytes.first_chunk().unwrap() });
     }
     joiner
@@ -54,9 +50,7 @@ fn deliver(workers: &mut [Splitter], datagrams: Vec<Vec<u8>>) -> Vec<(u8, Vec<u8
     let mut got = Vec::new();
     for mut datagram in datagrams {
         workers[0]
-            .split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut datagram, |it| {
-                got.push((0, it.to_vec()))
-            })
+            .split(Time::ZERO, &mut seal_of(RELAY.into()), &mut datagram, |it| got.push((0, it.to_vec())))
             .unwrap();
     }
     workers[0].post(Time::ZERO);
@@ -107,14 +101,12 @@ fn a_datagram_that_is_cut_short_or_names_no_thread_is_an_error() {
     let mut whole = join(&[(1, vec![7; 60])], 1500).remove(0);
     for bytes in 0..whole.len() {
         assert!(
-            worker
-                .split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut whole[..bytes], |_| panic!())
-                .is_err()
+            worker.split(Time::ZERO, &mut seal_of(RELAY.into()), &mut whole[..bytes], |_| panic!()).is_err()
         );
     }
     let mut astray = join(&[(THREADS, vec![7; 60])], 1500).remove(0);
     assert_eq!(
-        worker.split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut astray, |_| panic!()),
+        worker.split(Time::ZERO, &mut seal_of(RELAY.into()), &mut astray, |_| panic!()),
         Err(Rejection::Malformed)
     );
 }
@@ -124,9 +116,7 @@ fn a_worker_that_stands_still_fills_only_its_own_mailbox() {
     let mut workers = instance();
     let mut datagram = join(&[(1, vec![7; 60_000])], u16::MAX).remove(0);
     for _ in 0..600 {
-        workers[0]
-            .split(Time::ZERO, &mut seal_of(RELAY.into()), address(2), &mut datagram, |_| panic!())
-            .unwrap();
+        workers[0].split(Time::ZERO, &mut seal_of(RELAY.into()), &mut datagram, |_| panic!()).unwrap();
         workers[0].post(Time::ZERO);
     }
     let got = deliver(&mut workers, join(&[(2, vec![8; 60])], 1500));
@@ -150,23 +140,13 @@ fn a_forged_piece_changes_nothing() {
 fn nor_does_one_whose_forger_has_seen_the_first() {
     let (sealed, mut workers, mut got) = (vec![(0, vec![7; 2000])], instance(), Vec::new());
     let ([first, last], mut seal) = (join(&sealed, 1500).try_into().unwrap(), seal_of(RELAY.into()));
-    let mut give = |mut it: Vec<u8>| {
-        workers[0].split(Time::ZERO, &mut seal, address(2), &mut it, |own| got.push((0, own.to_vec())))
-    };
+    let mut give =
+        |mut it: Vec<u8>| workers[0].split(Time::ZERO, &mut seal, &mut it, |own| got.push((0, own.to_vec())));
     let mut changed = first.clone();
     *changed.last_mut().unwrap() = 0;
     give(first.clone()).unwrap();
     assert_eq!([first, changed.clone()].map(&mut give), [Err(Rejection::Replayed), Err(Rejection::BadTag)]);
-    give(changed.split_off(seal::OVERHEAD)).unwrap();
-    (0..200).for_each(|_| give(join_for(None, &[(0, vec![0; 60_000])], 1500).remove(0)).unwrap());
+    assert_eq!(give(changed.split_off(seal::OVERHEAD)), Err(Rejection::Malformed));
     give(last).unwrap();
     assert!(got == sealed, "a forged piece spoilt the switch's datagram");
-}
-
-#[test]
-fn the_pieces_of_format_7_have_no_seal_and_are_still_taken() {
-    let sealed = vec![(1, vec![7; 2000])];
-    let pieces = join_for(None, &sealed, 1500);
-    assert!(pieces.iter().all(|piece| (piece[0], piece.len() / 2) == (JOINED, 505)));
-    assert!(deliver(&mut instance(), pieces) == sealed);
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::Record;
 use ferry_wire::table::RoutingTable;
 use ferry_wire::{Epoch, Time};
@@ -22,7 +21,7 @@ pub struct Aging {
 
 impl Aging {
     pub fn decide(&mut self, now: Time, table: &RoutingTable) -> Option<Record> {
-        if now < self.look_at || table.format == FIRST_TAGGED {
+        if now < self.look_at {
             return None;
         }
         if let Some(lineage) = self.awaited.take() {

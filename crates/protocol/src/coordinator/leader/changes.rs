@@ -1,14 +1,13 @@
 //! Turns an operator's request for a change into records, or refuses it.
 
 use ferry_wire::api::Request;
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::{Record, Verdict};
 use ferry_wire::{NodeId, SwitchId};
 
 use super::admission::begin;
 use super::context::LeaderContext;
-use super::{configure, vip_edits};
-use crate::coordinator::state::{ClusterState, receipts};
+use super::{configure, upgrade, vip_edits};
+use crate::coordinator::state::ClusterState;
 
 /// The records that carry out a change, if it needs any, or else why it is refused.
 type Decision = Result<Vec<Record>, String>;
@@ -30,7 +29,7 @@ pub fn decide(
     let decision = match request {
         Request::Init { .. } => Err(format!("the log already holds {}", cluster.table.identity)),
         Request::Begin { goal, force, key } => begin(context, goal, *force, key.clone()),
-        Request::Finalize { format, .. } => finalize(context, *format),
+        Request::Finalize { format, .. } => upgrade::finalize(context, *format),
         Request::Cancel { .. } => cancel(cluster),
         Request::Configure { config, terms, .. } => configure::decide(context, config, terms),
         Request::SetTenant { edit, terms, .. } => {
@@ -43,7 +42,7 @@ pub fn decide(
             vip_edits::remove(context, *name, backends, *all, author.clone()).map(note_differences)
         }
         &Request::Kill { outcome: Some(killed), .. } => {
-            return (receipts::of_kill(killed, cluster.table.format), Vec::new());
+            return (Verdict::Killed(killed), Vec::new());
         }
         Request::Confirm { confirmation, .. } => super::confirmation::decide(context, confirmation),
         Request::Forget { switch, .. } => forget(context, *switch),
@@ -58,22 +57,6 @@ pub fn decide(
     };
     records.extend(decision.unwrap_or_default());
     (verdict, differences)
-}
-
-/// Nodes may differ in what they have kept beyond format 7, so all get what the leader has.
-fn finalize(context: &LeaderContext, format: u8) -> Decision {
-    let (mut records, table) = (super::upgrade::finalize(context, format)?, &context.cluster.table);
-    if table.format == FIRST_TAGGED
-        && !records.is_empty()
-        && let remains @ Some(_) = table.beyond_format_7()
-    {
-        records.push(Record::Compared {
-            history: table.identity.history,
-            configured: table.configured,
-            remains,
-        });
-    }
-    Ok(records)
 }
 
 fn cancel(cluster: &ClusterState) -> Decision {

@@ -4,13 +4,11 @@ use std::collections::BTreeMap;
 
 use ferry_wire::api::{ChangeTerms, ConfigChange};
 use ferry_wire::config_change::refuse_harms;
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::Record;
 use ferry_wire::{Config, InstanceId};
 
 use super::context::LeaderContext;
 use super::rollout;
-use crate::coordinator::state::ClusterState;
 
 /// The history keeps this many lines of one change, and this many characters of each. It is part of every snapshot.
 const KEPT_LINES: usize = 12;
@@ -18,16 +16,7 @@ const KEPT_CHARACTERS: usize = 200;
 
 /// The records that carry out the change, if it needs any, or else why it is refused.
 pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> Result<Vec<Record>, String> {
-    decide_in(context.cluster, context, config, terms)
-}
-
-/// The same for a change that follows others in its batch, which lead to `cluster`.
-pub fn decide_in(
-    cluster: &ClusterState,
-    context: &LeaderContext,
-    config: &Config,
-    terms: &ChangeTerms,
-) -> Result<Vec<Record>, String> {
+    let cluster = context.cluster;
     let old = cluster.config();
     // The tier numbers the tenants. Those that do not change become the very ones that it has, which are quick to compare.
     let tenants = config.tenants.changes_since(&old.tenants);
@@ -47,18 +36,12 @@ pub fn decide_in(
     if !terms.force {
         config.check_harmless(old, most_flows(context))?;
         refuse_harms(&terms.harms)?;
-        // That format applies the tenants by themselves, beside the old routes.
-        if cluster.table.format == FIRST_TAGGED && config.prefixes_beside_tenants(old).is_some() {
-            Config { edge: old.edge.clone(), ..config.clone() }.check_harmless(old, most_flows(context))?;
-        }
     }
     // The tenants come first, so that an address which is added for one of them is never shared.
     let records = [
         (!tenants.is_empty()).then(|| match config.prefixes_beside_tenants(old) {
-            Some(prefixes) if cluster.table.format > FIRST_TAGGED => {
-                Record::TenantsBeside { changes: tenants, prefixes }
-            }
-            _ => Record::Tenants(tenants),
+            Some(prefixes) => Record::TenantsBeside { changes: tenants, prefixes },
+            None => Record::Tenants(tenants),
         }),
         changes_the_rest.then(|| Record::Configured { config: config.without_tenants().into() }),
         Some(revised(context, old, config, terms)),

@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use ferry_wire::api::ChangeTerms;
 use ferry_wire::config::{Vip, VipEdit, VipName, VipRemoval};
 use ferry_wire::config_change::refuse_harms;
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::Record;
 
 use super::context::LeaderContext;
@@ -46,35 +45,18 @@ pub fn remove(
     let Some(removal) = VipRemoval::new(table, old, name, backends.into()).filter(|_| may_have_flows) else {
         return Ok(Default::default());
     };
-    let must_wait = || {
-        format!(
-            "vip: {name} cannot lose a backend while an earlier change waits for a switch; see `ferry status`"
-        )
-    };
     if removal.splits_a_vip(&table.config) {
-        return Err(must_wait());
+        return Err(format!(
+            "vip: {name} cannot lose a backend while an earlier change waits for a switch; see `ferry status`"
+        ));
     }
-    let [gone, new] = removal.steps(old);
-    let mut records = if table.format == FIRST_TAGGED {
-        // That format has no record for a removal, so its first step must come into force before the second replaces it.
-        let (mut records, mut between) = (configure::decide(context, &gone, terms)?, cluster.clone());
-        records.iter().for_each(|record| between.apply(record, context.unix_us));
-        let [gone_in_force, _] = removal.steps(&between.table.config);
-        if gone_in_force.vips != between.table.config.vips {
-            return Err(must_wait());
-        }
-        records.extend(configure::decide_in(&between, context, &new, terms)?);
-        records.retain(|record| !matches!(record, Record::Revised(_)));
-        records
-    } else {
-        let record = Record::VipRemoved(removal);
-        rollout::check_next_table(context.now, cluster, context.detector, || {
-            let mut next = cluster.clone();
-            next.apply(&record, context.unix_us);
-            next.table
-        })?;
-        vec![record]
-    };
+    let ([_, new], record) = (removal.steps(old), Record::VipRemoved(removal));
+    rollout::check_next_table(context.now, cluster, context.detector, || {
+        let mut next = cluster.clone();
+        next.apply(&record, context.unix_us);
+        next.table
+    })?;
+    let mut records = vec![record];
     records.extend((new.vips != old.vips).then(|| configure::revised(context, old, &new, terms)));
     Ok((records, new.differences(old)))
 }

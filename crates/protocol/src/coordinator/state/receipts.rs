@@ -6,7 +6,6 @@
 use std::collections::VecDeque;
 
 use ferry_wire::api::{Killed, OperationId, Request};
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::log::{Receipt, Verdict};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
@@ -16,7 +15,7 @@ use super::push_bounded;
 const KEPT_CHANGES: usize = 4096;
 /// These are kept apart, so that a client that asks in a loop does not push out the keys that did something.
 const KEPT_OTHERS: usize = 1024;
-/// See [`of_kill`].
+/// See [`killed`].
 const FIRST_KILL: OperationId = 1 << 63;
 
 /// What is noted of a kill before it ends any flow. This is the only verdict that a later one replaces.
@@ -69,17 +68,7 @@ pub fn receipt(request: &Request, verdict: &Verdict) -> Option<Receipt> {
     Some(Receipt { key: key_digest(request)?, request: digest(request), verdict: verdict.clone() })
 }
 
-/// The verdict on a kill. Format 7 has no such verdict, so there it is written as the number of an operation, in a range
-/// that none reaches. A build of that format only stores it, since it has no request that such a receipt would match.
-pub fn of_kill(killed: Killed, format: u8) -> Verdict {
-    match format {
-        FIRST_TAGGED if killed == KILL_BEGUN => Verdict::Needless,
-        FIRST_TAGGED => Verdict::Operation(FIRST_KILL + 2 * killed.flows + u64::from(killed.is_complete)),
-        _ => Verdict::Killed(killed),
-    }
-}
-
-/// The reverse of [`of_kill`].
+/// The outcome of a kill. A log that began in format 7 may have it as the number of an operation, in a range that none reaches.
 pub fn killed(verdict: &Verdict) -> Killed {
     match *verdict {
         Verdict::Killed(killed) => killed,
