@@ -51,7 +51,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backup-exit-code](bugs/backup-exit-code.md): a refused backup or restore exits with 1
 - [drained-refilled](bugs/drained-refilled.md): a restore filled a drained instance
 - [edit-before-survivors](bugs/edit-before-survivors.md): a comparison undid changes that were confirmed after the restore
-- [forgotten-backend](bugs/forgotten-backend.md) (**open**): an old backend's answers leave by the NAT after the log is lost
 - [former-vip-address](bugs/former-vip-address.md): a restore forgot a public address that had been a VIP
 - [full-disk-backup](bugs/full-disk-backup.md): a backup to a full disk leaves a broken file under its name, and a new backup's folder is not synced
 - [half-forgotten](bugs/half-forgotten.md): after a restore, `ferry forget` succeeds and leaves a dead switch listed
@@ -63,12 +62,13 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [regained-range](bugs/regained-range.md): a restore took a range that its tenant had again
 - [restore-before-finalize](bugs/restore-before-finalize.md): a restore while format 7 is active forgets removed routes
 - [restore-cuts-too-large](bugs/restore-cuts-too-large.md): a restore waits for ever if the routes that it cuts do not fit in one write
+- [restore-drops-range](bugs/restore-drops-range.md): after two restores, a tenant's hosts in part of its route were refused
 - [restore-mid-move](bugs/restore-mid-move.md): a restore undid a logged change that was in the backup
 - [restore-unfinalizes](bugs/restore-unfinalizes.md): a backup from before the finalization made a restore forget former holders
 - [restore-wipes-routes](bugs/restore-wipes-routes.md): a restore took every route from two tenants
 - [restored-backend-range](bugs/restored-backend-range.md): a restore gave a range of backends back to its former holder
 - [restored-forward](bugs/restored-forward.md): after a restore, connections to a tenant's own address reached its former holder
-- [restored-range](bugs/restored-range.md) (**open**): a restore can give a range back to its former holder
+- [restored-range](bugs/restored-range.md): a restore could give a range back to its former holder
 - [restored-removed-tenant](bugs/restored-removed-tenant.md): after a restore, a removed tenant's hosts passed as the default tenant's again
 - [restored-same-name](bugs/restored-same-name.md): a restore took a later tenant of the same name for the one in the backup
 - [restored-undone-change](bugs/restored-undone-change.md): a change that waited only for a new peer, and was undone, comes back in a restore
@@ -86,6 +86,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-health](bugs/backlog-health.md): healthy backends were marked down after an outage
 - [check-never-acks](bugs/check-never-acks.md): an HTTP check takes out a healthy backend whose status comes in a second write
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
+- [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
 - [forwarded-hold-down](bugs/forwarded-hold-down.md): a new port forward ignored its port's hold-downs
 - [gone-stream-after-death](bugs/gone-stream-after-death.md): After a failover, a removed backend's UDP stream reaches its former client from the pool

@@ -18,4 +18,4 @@ Until the slots are dealt out, the log keeps a digest of each of the backup's ho
 
 ## Tests
 
-- `a_change_that_is_confirmed_before_a_survivor_is_heard_stays` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `a_change_that_is_made_before_the_confirmation_stays_with_the_backup` in `crates/protocol/tests/rules/restores/comparisons.rs`

@@ -20,4 +20,4 @@ The routes that a comparison cuts are still one write. If they alone pass the li
 What remains is open as [restore-cuts-too-large](restore-cuts-too-large.md).
 
 ## Tests
-- `a_comparison_that_is_too_large_for_the_log_is_shortened_and_still_withholds` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `a_confirmation_that_is_too_large_for_the_log_is_refused_and_a_list_of_differences_is_shortened` in `crates/protocol/tests/rules/restores/comparisons.rs`

@@ -18,4 +18,4 @@ The restore now [compares the two configurations](../decisions/restore-compariso
 
 ## Tests
 
-- `a_range_that_was_lost_and_regained_comes_back` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `a_range_that_was_lost_and_regained_needs_no_choice` in `crates/protocol/tests/rules/restores/comparisons.rs`

@@ -20,4 +20,4 @@ What depends on nodes of the old build is part of [unmended-in-format-7](unmende
 Each node that has joined is sent one more table during such a restore.
 
 ## Tests
-- `a_restore_in_format_7_keeps_a_removed_tenants_hosts_out` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -20,4 +20,4 @@ One tenant's settings are never divided. They were a single write when the opera
 A few more writes, and only after a refusal.
 
 ## Tests
-- `a_restore_ends_though_the_routes_that_it_cuts_are_too_large_for_one_write` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `a_confirmation_that_is_too_large_for_the_log_is_refused_and_a_list_of_differences_is_shortened` in `crates/protocol/tests/rules/restores/comparisons.rs`

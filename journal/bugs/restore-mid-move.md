@@ -19,5 +19,5 @@ That alone would also bring back a change that had come into force and been undo
 A table does not say whether a change waits. One that waited only for a new peer, came into force, and was then undone comes back with the backup's backends: see [restored-undone-change](restored-undone-change.md). `ferry history` still lists the survivor's old values as not restored.
 
 ## Tests
-- `a_move_of_backends_that_waited_at_the_backup_comes_back_unless_it_was_undone` in `crates/protocol/tests/rules/restores/deliveries.rs`
-- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).
+- `in_any_history_the_survivors_configuration_delivers_and_admits_what_the_lost_tier_did` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -19,4 +19,4 @@ To finalize by itself was rejected, since such a restore is the only way back to
 None.
 
 ## Tests
-- `a_backup_from_before_the_finalization_brings_back_no_later_holders_address_or_removed_hosts` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -18,6 +18,4 @@ The restore now [compares the two configurations](../decisions/restore-compariso
 
 ## Tests
 
-- `a_range_that_is_cut_out_beside_a_nested_route_costs_no_other_host` in `crates/protocol/tests/rules/restores/comparisons.rs`
-- `a_route_that_falls_into_too_many_parts_keeps_the_largest_and_says_so` in `crates/protocol/tests/rules/restores/comparisons.rs`
-- `in_any_history_of_changes_backups_and_restores_a_host_comes_back_only_to_its_last_holder` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

@@ -17,5 +17,5 @@ It now treats the routes of both inner sides alike.
 A route to backends that has been removed since the backup, or has moved to another gateway, is withheld too. Its backends are out of reach until the operator adds it again. `ferry history` names it.
 
 ## Tests
-- `a_range_of_backends_does_not_go_back_to_its_old_mac` in `crates/protocol/tests/rules/restores/deliveries.rs`
-- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).
+- `in_any_history_the_survivors_configuration_delivers_and_admits_what_the_lost_tier_did` in `crates/protocol/tests/rules/restores/deliveries.rs`

@@ -17,5 +17,5 @@ A port with no VIP belongs to the tenant whose own address it is on. So the forw
 None is known.
 
 ## Tests
-- `a_forward_does_not_come_back_on_an_address_that_is_now_another_tenants` in `crates/protocol/tests/rules/restores/deliveries.rs`
-- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).
+- `in_any_history_the_survivors_configuration_delivers_and_admits_what_the_lost_tier_did` in `crates/protocol/tests/rules/restores/deliveries.rs`

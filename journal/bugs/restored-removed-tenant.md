@@ -21,4 +21,4 @@ While format 7 is active a table has no removed routes, so a restore during an u
 ## Tests
 - `a_tenant_that_came_and_went_since_the_backup_does_not_pass_for_a_wider_route` in `crates/protocol/tests/rules/restores/deliveries.rs`
 - `a_removed_tenant_opens_no_flow_under_a_restored_table_which_lists_no_removal` in `crates/flows/tests/slot/ending.rs`
-- `in_any_history_a_restore_delivers_and_admits_only_what_the_lost_tier_did_and_keeps_a_waiting_change` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `in_any_history_the_survivors_configuration_delivers_and_admits_what_the_lost_tier_did` in `crates/protocol/tests/rules/restores/deliveries.rs`

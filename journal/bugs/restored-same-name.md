@@ -17,4 +17,4 @@ If the survivor is of the backup's history or of a later one, or lists the remov
 If a newer backup is then restored, such a tenant gets back its routes, but its addresses and VIPs are withheld.
 
 ## Tests
-- `a_later_tenant_of_the_same_name_gets_nothing_of_the_one_in_the_backup` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

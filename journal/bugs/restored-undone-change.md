@@ -19,4 +19,4 @@ Format 7 has no such note: see [unmended-in-format-7](unmended-in-format-7.md).
 One more version of the table for each change that takes two steps.
 
 ## Tests
-- `a_change_that_waited_only_for_a_peer_and_was_undone_does_not_come_back` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

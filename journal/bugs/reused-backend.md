@@ -17,5 +17,4 @@ A backend comes back as draining if its host has ceased to serve that VIP and ha
 A service that has only moved to another VIP since the backup looks the same. Its old VIP comes back with its backends draining, until the operator repeats the move or puts them back.
 
 ## Tests
-- `a_backend_that_has_gone_to_another_vip_does_not_come_back` in `crates/protocol/tests/rules/restores/comparisons.rs`
-- `a_backend_is_withheld_by_every_restore_but_only_if_it_has_both_left_its_vip_and_joined_another` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

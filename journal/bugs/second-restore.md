@@ -18,5 +18,4 @@ The restore now [compares the two configurations](../decisions/restore-compariso
 
 ## Tests
 
-- `a_second_restore_withholds_what_the_first_knew_to_be_lost_and_no_more` in `crates/protocol/tests/rules/restores/comparisons.rs`
-- `in_any_history_of_changes_backups_and_restores_a_host_comes_back_only_to_its_last_holder` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

@@ -18,4 +18,4 @@ It keeps the later backends only if both protocols lead to them. Otherwise it ta
 
 ## Tests
 
-- `a_vip_of_which_one_protocol_has_gone_to_another_tenant_takes_no_new_connection` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

@@ -17,4 +17,4 @@ A waiting change does not count for a port whose address the survivor gives to a
 None is known.
 
 ## Tests
-- `a_forward_that_waited_at_the_backup_does_not_come_back_on_another_tenants_address` in `crates/protocol/tests/rules/restores/deliveries.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

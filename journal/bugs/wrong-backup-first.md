@@ -19,4 +19,4 @@ A restored table of format 7 says nothing of earlier histories, and is treated i
 
 ## Tests
 
-- `a_tier_that_was_restored_from_too_old_a_backup_takes_nothing_from_the_newest` in `crates/protocol/tests/rules/restores/comparisons.rs`
+- `the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole` in `crates/protocol/tests/rules/restores/comparisons.rs`. The merging that had this bug has been [deleted](../decisions/restore-confirmation.md).

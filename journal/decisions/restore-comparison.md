@@ -1,5 +1,7 @@
 # What a restore does about changes since the backup
 
+The merging that this entry describes has been replaced by [a confirmation](restore-confirmation.md).
+
 ## The problem
 
 A backup's configuration may give a range, an address or a VIP to a customer who no longer has it. The restore used to replay a list of losses that survivors

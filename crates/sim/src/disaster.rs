@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use ferry_protocol::ClusterState;
 use ferry_wire::api::{OldTier, Request};
+use ferry_wire::confirmation::Take;
 use ferry_wire::{NodeId, SwitchId, Time};
 
 use crate::check::Violation;
@@ -59,6 +60,9 @@ impl Disasters {
     }
 
     pub fn recover(&mut self, world: &mut World, dice: &mut Dice) {
+        // The survivor's is refused if none has been heard. With no choice here, the operator confirms only later.
+        let choices: [&[Take]; 4] = [&[Take::Backup], &[Take::Backup], &[Take::Survivor, Take::Backup], &[]];
+        world.prompt_confirmations = dice.pick(&choices).into();
         if self.stopped || world.setup.defect == Some(Defect::InitAsNew) || dice.percent(30) {
             self.found_another(world, dice);
         } else {
@@ -116,8 +120,11 @@ fn add_insult(world: &mut World, lease: Duration, dice: &mut Dice) {
     }
 }
 
-/// Does what the status asks for: restarts the nodes of other tiers, and forgets the switches that are down.
+/// Does what the status asks for: confirms, restarts the nodes of other tiers, and forgets the switches that are down.
 fn tidy(world: &mut World) {
+    if world.prompt_confirmations.is_empty() {
+        world.prompt_confirmations = vec![Take::Survivor, Take::Backup];
+    }
     let ours = world.cluster().table.identity.tier;
     restart(world, world.lives().filter(|(_, identity)| identity.tier != ours).map(|(id, _)| id).collect());
     let takeover = world.cluster().takeover.as_ref();

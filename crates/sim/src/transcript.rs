@@ -89,6 +89,7 @@ impl Transcript {
             Record::Forced => {}
             Record::StayedUp { instance, .. } => step(format_args!("instance {instance} stayed up")),
             Record::Preceded(by) => step(format_args!("preceded by {} switches", by.switches.len())),
+            Record::Confirmed { .. } => step(format_args!("confirmed")),
             Record::Compared { .. } => step(format_args!("compared")),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
             Record::Aged(lineage) => step(format_args!("aged {lineage}")),

@@ -1,11 +1,16 @@
 //! The operator's word that a tier may go on, where nothing that the tier knows can say so.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::Identity;
+use crate::config::PublicAddress;
+use crate::table::Change;
+use crate::tenant::Changes;
+use crate::validate::MAX_PUBLIC_ADDRESSES;
+use crate::{Config, Identity};
 
 /// The default says that the configuration in the log is right, as long as no survivor has another.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -33,7 +38,7 @@ pub enum Take {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct FormerBackend {
-    /// The tenant in whose network it is. Without one, it is in that of `edge.backends_vni`.
+    /// The tenant in whose network it is. Without one, it is the default tenant.
     #[serde(default)]
     pub tenant: Option<String>,
     #[schema(value_type = String)]
@@ -47,7 +52,7 @@ pub struct Review {
     pub is_awaited: bool,
     /// The leader has only just begun to listen for survivors, or is fetching the table of one.
     pub is_listening: bool,
-    /// None unless a node has been heard whose configuration changed after the backup.
+    /// None unless the tier waits, and a node of the lost log has been heard.
     pub survivor: Option<Survivor>,
 }
 
@@ -59,4 +64,36 @@ pub struct Survivor {
     pub identity: Identity,
     /// One line for each thing that it adds to the log's configuration (`+`), lacks (`-`) or has otherwise (`~`).
     pub differences: Vec<String>,
+}
+
+/// What puts one whole configuration in the place of another, in a tier that has no flows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Replacement {
+    pub tenants: Changes,
+    /// All but the named tenants.
+    pub rest: Box<Config>,
+}
+
+impl Replacement {
+    /// None if the two are the same.
+    pub fn between(old: &Config, new: &Config) -> Option<Self> {
+        let (tenants, rest) = (new.tenants.changes_since(&old.tenants), new.without_tenants());
+        (!tenants.is_empty() || rest != old.without_tenants()).then(|| Self { tenants, rest: rest.into() })
+    }
+
+    /// The first of its two changes of the table. The second is [`Change::Configured`].
+    pub fn change_of_tenants(&self, old: &Config) -> Change {
+        let removals = old.hosts_lost_beside(&self.tenants, &self.rest.edge.tenants_prefixes());
+        Change::Tenants { changes: self.tenants.clone(), removals }
+    }
+}
+
+impl Config {
+    /// Adds those of these addresses that the pool lacks, as far as it has room. No flow will be opened on them.
+    pub fn add_as_retired(&mut self, others: &[PublicAddress]) {
+        let known = BTreeSet::from_iter(self.public.iter().map(|it| it.address));
+        let added = others.iter().filter(|it| !known.contains(&it.address));
+        let room = MAX_PUBLIC_ADDRESSES.saturating_sub(self.public.len());
+        self.public.extend(added.take(room).map(|it| PublicAddress { address: it.address, retired: true }));
+    }
 }

@@ -1,6 +1,6 @@
 //! The replicated log: its records, and the two things that a coordinator asks of its store.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
@@ -212,6 +212,12 @@ pub enum Record {
     Aged(Epoch),
     /// Only [these senders](RoutingTable::held_senders) may be those of these held ports' earlier flows. Since format 8.
     SendersHeld(Vec<[std::net::SocketAddrV4; 2]>),
+    /// The operator has confirmed the configuration of a tier that takes over from a lost log. Since format 9.
+    Confirmed {
+        /// The version of each survivor's configuration that the leader knew, by its history.
+        seen: BTreeMap<u64, Version>,
+        replacement: Option<crate::confirmation::Replacement>,
+    },
 }
 
 impl Record {

@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long)]
     survivor: bool,
     /// A UDP backend of the lost tier that the configuration lacks. Its answers to old clients are then refused, and do not
-    /// leave by the NAT. TENANT is `default` for the default tenant. Leave it out for a backend in `edge.backends_vni`.
+    /// leave by the NAT. Leave TENANT out for a host of the default tenant.
     #[arg(long, value_name = "[TENANT/]ADDRESS:PORT", value_delimiter = ',', value_parser = former_backend)]
     former_backend: Vec<FormerBackend>,
     #[command(flatten)]
@@ -61,7 +61,7 @@ fn print_survivor(out: &mut dyn Write, review: &Review) -> io::Result<()> {
     let Some(survivor) = &review.survivor else { return Ok(()) };
     let node = &survivor.node;
     if survivor.differences.is_empty() {
-        return writeln!(out, "The newest survivor, {node}, has the same configuration as the backup.");
+        return writeln!(out, "The newest survivor, {node}, knows of no change that the backup lacks.");
     }
     writeln!(out, "The newest survivor, {node}, differs from the backup in this:")?;
     survivor.differences.iter().try_for_each(|line| writeln!(out, "  {line}"))

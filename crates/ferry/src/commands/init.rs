@@ -19,7 +19,7 @@ pub struct Args {
     #[arg(long, conflicts_with = "old_tier_stopped")]
     new: bool,
     /// One has, or may have, and each of its switches and instances has been stopped or restarted since its
-    /// log was lost. This one begins by waiting out its flows, as after an instance's death.
+    /// log was lost. This one waits for `ferry confirm`, and then waits out the old flows, as after an instance's death.
     #[arg(long)]
     old_tier_stopped: bool,
     #[command(flatten)]
@@ -33,6 +33,9 @@ pub struct Args {
 /// Nodes that are cut off look just like nodes that are not there, so only the operator can say.
 const WHICH: &str = "an empty log may be a lost one, so say which this is: --new if no tier has served these \
                      addresses, or else stop every old switch and instance, and use --old-tier-stopped";
+
+const CONFIRM: &str = "It serves nothing until you run `ferry confirm`. Give that --former-backend for each UDP backend \
+                       that the old tier had, and that this configuration lacks.\n";
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (file, keys) = (config_file::read(args.file.as_deref())?, args.target.keys()?);
@@ -52,9 +55,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         eprintln!("warning: {error:#}");
     }
     args.format.print(&status, |out, status| {
+        let first = match old_tier {
+            OldTier::None => "",
+            OldTier::Stopped => CONFIRM,
+        };
         writeln!(
             out,
-            "Founded {}. Once `ferry status` lists the instances, `ferry scale`.",
+            "Founded {}. {first}Once `ferry status` lists the instances, `ferry scale`.",
             status.identity
         )?;
         print::foreign(out, &status.foreign)

@@ -437,6 +437,7 @@ fn a_restored_log_takes_over_from_under_a_running_tier() {
     (0..3).for_each(|member| tier.kill(Process::Log(member)).unwrap());
     (0..3).for_each(|member| tier.restart(Process::Log(member), Disk::Empty).unwrap());
     shell.ok(&format!("restore {log}"));
+    shell.ok("confirm");
     eventually("the tier serves as the backup has it", || {
         let now = status(&shell);
         let is_new = now.identity != lost.identity && now.foreign.is_empty();

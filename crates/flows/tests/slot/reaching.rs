@@ -88,12 +88,19 @@ fn a_tenants_backend_is_announced_before_it_takes_connections_and_an_ordinary_on
     assert!(!wanted.clone().announce_backends(ferry_wire::VERSION, &wanted, &wanted));
 }
 
-// Known issue: journal/bugs/forgotten-backend.md
 #[test]
-#[should_panic(expected = "left by the NAT")]
 fn an_answer_of_a_backend_that_a_lost_log_knew_does_not_leave_by_the_nat() {
-    let verdict = Tier::new(&config(1)).send(Tenants, &udp(WEB, CLIENT)).0;
-    assert_ne!(verdict, Verdict::Forward(Outside), "it left by the NAT");
+    let mut config = config(1);
+    config.timeouts.udp = Duration::from_secs(30);
+    for is_named in [false, true] {
+        let (mut tier, mut table) = (Tier::successor(&config), table_after(ferry_wire::VERSION, &[&config]));
+        // A survivor reports the port, or the operator names it.
+        let named = is_named.then(|| (Some("default".into()), WEB.into()));
+        table.apply(&Change::FormerPorts(table.lacked_udp_ports(&named.into_iter().collect())));
+        tier.cx.policy = Policy::of(&table);
+        tier.wait(Duration::from_secs(100));
+        assert_eq!(tier.send(Tenants, &udp(WEB, CLIENT)).0 == Verdict::Forward(Outside), !is_named);
+    }
 }
 
 /// The flow would get another port once the switch had caught up.

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
-use ferry_wire::log::{Head, Predecessor, Snapshot};
+use ferry_wire::log::{Head, Snapshot};
 use tokio::time::sleep;
 
 use super::backup::{head_of, patiently, random};
@@ -32,7 +32,7 @@ pub async fn migrate(store: &mut Store) -> Result<()> {
     let cluster = backup.cluster()?;
     let (head, snapshot) = match cluster {
         Some(cluster) => {
-            let cluster = cluster.restore(random(), &Predecessor::default(), unix_us()?);
+            let cluster = cluster.migrate(random(), unix_us()?);
             let head = head_of(&cluster, backup.head.index + 1);
             (head, Some(Snapshot { index: head.index, bytes: ferry_wire::encode(&cluster) }))
         }

@@ -49,7 +49,7 @@ fn an_address_that_was_added_since_the_backup_comes_back_retired_unless_the_back
 
 #[test]
 fn a_restore_remembers_the_ports_of_retired_backends() {
-    let mut cluster = ClusterState::new(1, config(&format!("{VIP}\ntenant = 'default'")));
+    let mut cluster = ClusterState::founded(1, config(&format!("{VIP}\ntenant = 'default'")), None);
     let mut wanted = cluster.config().clone();
     wanted.vips.clear();
     cluster.apply(&Record::Configured { config: wanted.into() }, 0);
@@ -82,17 +82,6 @@ fn hosts_that_have_changed_hands_since_the_backup_do_not_go_back_to_their_old_te
     let routes =
         tenants.flat_map(|it| it.tenant.routes.iter().map(|route| format!("{} {}", it.name, route.prefix)));
     assert_eq!(Vec::from_iter(routes), ["back 10.0.0.0/8", "carved 10.0.0.0/9"]);
-}
-
-// Known issue: journal/bugs/restored-range.md
-#[test]
-#[should_panic(expected = "the old holder has the range again")]
-fn a_restore_that_hears_no_survivor_gives_no_range_back_by_itself() {
-    let route =
-        "side = 'tenants', prefix = '10.0.0.0/24', via = ['127.0.0.7:4789'], mac = '02:00:00:00:00:01'";
-    let backup = ClusterState::new(1, config(&format!("edge.routes = [{{ {route} }}]")));
-    let restored = backup.restore(2, &Predecessor::default(), 0);
-    assert_eq!(restored.table.config.edge.routes, [], "the old holder has the range again");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 //! The steps of a lost history are judged only until the next begins, since the numbers in them then come again.
 
 use ferry_protocol::ClusterState;
+use ferry_wire::log::Record;
 use ferry_wire::{Identity, Owner, Time};
 
 use super::owners::Owners;
@@ -19,6 +20,9 @@ pub struct Histories {
     pub lost: usize,
     /// The last that dealt out its slots.
     serving: Option<Identity>,
+    /// Whether the last takes over from another, and whether its operator has confirmed it.
+    takes_over: bool,
+    is_confirmed: bool,
 }
 
 impl Histories {
@@ -50,9 +54,22 @@ impl Checker {
             }
             self.allow_for_a_bad_start(nodes);
         }
+        self.histories.takes_over = cluster.table.identity.history != cluster.table.identity.tier;
+        self.histories.is_confirmed = false;
         self.histories.all.push(cluster.table.identity);
         (self.owners, self.cluster) = (Owners::new(cluster.table.config.slots), cluster);
         self.follow_config(now);
+    }
+
+    pub(super) fn judge_confirmation(&mut self, record: &Record) {
+        match record {
+            Record::Preceded(_) => self.histories.takes_over = true,
+            Record::Confirmed { .. } => self.histories.is_confirmed = true,
+            Record::Inherited { .. } if self.histories.takes_over && !self.histories.is_confirmed => {
+                self.fail(Promise::OneOwner, "slots are dealt out before the operator has confirmed".into())
+            }
+            _ => {}
+        }
     }
 
     pub(super) fn slots_are_dealt(&mut self) {

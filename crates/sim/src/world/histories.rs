@@ -2,12 +2,14 @@
 
 use ferry_protocol::ClusterState;
 use ferry_wire::api::{OldTier, Request};
+use ferry_wire::confirmation::Confirmation;
 use ferry_wire::log::Predecessor;
 use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId};
 
 use super::node::Input;
 use super::{Happening, World};
 use crate::fault::Site;
+use crate::ms;
 use crate::setup::Defect;
 use crate::transcript::Detail;
 
@@ -34,6 +36,17 @@ impl World {
         if self.identity().is_none() && self.lost_logs.is_empty() {
             let token = self.next_serial();
             self.handle(at, Input::Request(token, init(&self.setup.config, OldTier::None, token)));
+        }
+    }
+
+    /// Until the slots are dealt out, since a survivor that is heard late makes the tier ask again.
+    pub(super) fn confirm_promptly(&mut self) {
+        if self.now >= self.confirm_at && self.identity().is_some() && self.cluster().takeover.is_some() {
+            self.confirm_at = self.now + ms(100);
+            for take in self.prompt_confirmations.clone() {
+                let confirmation = Confirmation { take: Some(take), ..Confirmation::default() };
+                self.request(self.leader(), Request::Confirm { confirmation, key: None });
+            }
         }
     }
 

@@ -3,34 +3,34 @@
 use ferry_sim::fault::{Connections, Harm, Severs, Site, Way};
 use ferry_sim::{Backup, Branch, Setup, ms};
 use ferry_wire::api::{Goal, OldTier, Request, Response, Status};
-use ferry_wire::config::{Backend, Connectionless, Route, Vip};
-use ferry_wire::{NodeId, Side, SlotId, SwitchId};
+use ferry_wire::config::{Backend, Connectionless, Vip};
+use ferry_wire::{NodeId, SlotId, SwitchId};
 
 use crate::script::{A, B, C, COORDINATORS, FOR_GOOD, STALLS, SWITCHES, Script, cut, mute, s, switch};
 
 const DEALT: [&str; 1] = ["inherited"];
 
 impl Script {
-    fn lose_the_log(&mut self) -> &mut Self {
+    pub fn lose_the_log(&mut self) -> &mut Self {
         self.world.lose_the_log();
         self
     }
 
-    fn restore(&mut self, backup: &Backup) -> &mut Self {
+    pub fn restore(&mut self, backup: &Backup) -> &mut Self {
         self.world.restore(backup, &[]);
         self
     }
 
-    fn restart(&mut self, sites: &[Site]) -> &mut Self {
+    pub fn restart(&mut self, sites: &[Site]) -> &mut Self {
         self.now(sites, Harm::Crash, ms(1))
     }
 
-    fn init(&mut self, old_tier: OldTier) -> Response {
+    pub fn init(&mut self, old_tier: OldTier) -> Response {
         let token = self.world.init(&self.world.setup.config.clone(), old_tier);
         self.wait(ms(100)).world.responses[&token].clone()
     }
 
-    fn answer_to(&mut self, request: Request) -> Response {
+    pub fn answer_to(&mut self, request: Request) -> Response {
         let token = self.world.request(self.world.leader(), request);
         self.wait(ms(100)).world.responses[&token].clone()
     }
@@ -43,7 +43,7 @@ impl Script {
 
     /// For so long no slot is dealt out, and the status then says this of why.
     #[track_caller]
-    fn deals_nothing(&mut self, span: std::time::Duration, why: &str) -> &mut Self {
+    pub fn deals_nothing(&mut self, span: std::time::Duration, why: &str) -> &mut Self {
         let obstacle = self.expect_of(&DEALT, span, &[]).leaders_view().obstacle.unwrap_or_default();
         assert!(obstacle.contains(why), "{obstacle}");
         self
@@ -51,7 +51,7 @@ impl Script {
 
     /// Within so long the slots are dealt out, and every node lives in the log's history.
     #[track_caller]
-    fn takes_over(&mut self, span: std::time::Duration) -> &mut Self {
+    pub fn takes_over(&mut self, span: std::time::Duration) -> &mut Self {
         let world = &self.wait(span).world;
         let is_whole = world.lives().all(|(_, identity)| Some(identity) == world.identity());
         assert!(is_whole && !world.cluster().has_orphans(), "{}", world.transcript);
@@ -59,13 +59,13 @@ impl Script {
     }
 }
 
-fn all_but(script: &Script, spared: &[Site]) -> Vec<Site> {
+pub fn all_but(script: &Script, spared: &[Site]) -> Vec<Site> {
     let sites = script.world.setup.nodes().into_iter().map(Site::Node);
     sites.filter(|site| !site.is_coordinator() && !spared.contains(site)).collect()
 }
 
 #[track_caller]
-fn refusal(response: Response) -> String {
+pub fn refusal(response: Response) -> String {
     let Response::Rejected(reason) = response else { panic!("{response:?}") };
     reason
 }
@@ -464,64 +464,6 @@ fn an_init_that_is_sent_again_founds_one_tier() {
         );
     }
     assert!(refusal(script.answer_to(init(3, "twice"))).contains("already holds"));
-}
-
-impl Script {
-    /// Gives a range, which has no traffic, to the hosts behind this MAC address.
-    fn route_a_range<const MAC: u8>(&mut self) -> &mut Self {
-        self.configure(|config| {
-            let (routes, prefix) = (&mut config.edge.routes, "100.99.0.0/24".parse().unwrap());
-            routes.retain(|route| route.prefix != prefix);
-            let usual = routes.iter().find(|route| route.side == Side::Tenants).unwrap().clone();
-            routes.push(Route { prefix, mac: [2, 9, 9, 9, 9, MAC], ..usual });
-        })
-        .wait(s(1))
-    }
-
-    fn has_the_first_holder(&self) -> bool {
-        self.world.cluster().table.config.edge.routes.iter().any(|route| route.mac == [2, 9, 9, 9, 9, 1])
-    }
-}
-
-#[test]
-fn a_restore_withholds_what_the_survivors_know_to_have_changed_hands_and_says_so() {
-    let mut script = Script::new();
-    let backup = script.route_a_range::<1>().world.back_up();
-    script.route_a_range::<2>();
-    for _ in 0..2 {
-        assert!(!script.lose_the_log().restore(&backup).takes_over(s(4)).has_the_first_holder());
-        assert!(script.leaders_view().problems.iter().any(|problem| problem.topic == "restored"));
-    }
-    script.end();
-}
-
-#[test]
-fn a_restore_that_no_node_has_outlived_is_compared_with_the_tables_on_the_switches_disks() {
-    let mut script = Script::new();
-    let backup = script.route_a_range::<1>().world.back_up();
-    let all = all_but(&script, &[]);
-    script.route_a_range::<2>().wait(s(2));
-    script.lose_the_log().restart(&all).restore(&backup).wait(s(6));
-    assert!(!script.world.cluster().has_orphans());
-    assert!(!script.has_the_first_holder(), "the old holder has the range again");
-    script.end();
-}
-
-#[test]
-fn a_survivor_that_is_heard_only_after_the_slots_are_dealt_out_is_compared_too() {
-    let mut script = Script::new();
-    let backup = script.route_a_range::<1>().world.back_up();
-    let disks = [0, 1, 2].map(|id| (id, script.world.copy_switch_disk(SwitchId(id))));
-    let others = all_but(&script, &[&[A], &SWITCHES[..]].concat());
-    script.route_a_range::<2>().now(&[A], cut(&COORDINATORS), s(8));
-    script.lose_the_log().restart(&others);
-    for (id, files) in disks {
-        script.restart_with(id, files, ms(1));
-    }
-    script.restore(&backup).wait(s(6));
-    assert!(!script.world.cluster().has_orphans() && script.has_the_first_holder());
-    assert!(!script.takes_over(s(5)).has_the_first_holder());
-    script.end();
 }
 
 #[test]

@@ -167,7 +167,7 @@ impl Config {
 }
 
 impl Edge {
-    fn tenants_prefixes(&self) -> Vec<IpNet> {
+    pub(crate) fn tenants_prefixes(&self) -> Vec<IpNet> {
         self.routes.iter().filter(|it| it.side == Side::Tenants).map(|it| it.prefix).collect()
     }
 }

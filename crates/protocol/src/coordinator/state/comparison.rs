@@ -1,15 +1,16 @@
-//! Compares a restored configuration with that of a node which outlived the log.
+//! What the log keeps of a restore: the operator's confirmation, and what the nodes that outlived the lost log knew.
 //!
-//! The backup's configuration comes back, but for what has [changed hands](ferry_wire::holding) since. The leader logs the
-//! result as an ordinary change, which lists every difference for the operator.
+//! The operator takes the backup's configuration or a survivor's, whole. The other one then counts as having been replaced by
+//! an ordinary change, so the table remembers its customers, VIPs and backends as it remembers any that were removed.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::Config;
 use ferry_wire::api::ConfigChange;
-use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::config::PublicAddress;
+use ferry_wire::confirmation::Replacement;
 use ferry_wire::holding::WaitingChange;
-use ferry_wire::log::{Predecessor, Record};
+use ferry_wire::log::Record;
 use ferry_wire::problems::{Problem, Severity};
 use ferry_wire::table::{RoutingTable, Version};
 use serde::{Deserialize, Serialize};
@@ -27,13 +28,11 @@ const SHOWN_FOR_US: u64 = 86_400_000_000;
 pub struct Restored {
     /// For each earlier history, the version up to which the backup or a comparison has accounted for its changes.
     pub(super) known: BTreeMap<u64, Version>,
-    /// The backup's history, and the version in which its configuration last changed.
+    /// Only a build of format 8 reads this and the following fields.
     #[serde(default)]
     pub(super) backup: (u64, Version),
-    /// A digest of each of the backup's holdings, until the slots are dealt out.
     #[serde(default)]
     pub(super) holdings: BTreeSet<u64>,
-    /// Until no survivor can take anything from the configuration any more.
     #[serde(default)]
     pub(super) waiting: WaitingChange,
     /// Whether an operator has changed the configuration since.
@@ -43,19 +42,15 @@ pub struct Restored {
 impl ClusterState {
     /// Whether a node whose configuration last changed in this version of that history may know what this log does not.
     pub fn needs_comparison(&self, history: u64, configured: Version) -> bool {
-        match &self.restored {
-            Some(restored) => restored.known.get(&history).is_none_or(|&known| configured > known),
-            // A build of format 7 restored it.
-            None => self.backup_version().is_some_and(|backup| configured > backup),
-        }
+        let restored = self.restored.as_ref();
+        restored.is_some_and(|it| it.known.get(&history).is_none_or(|&known| configured > known))
     }
 
-    fn backup_version(&self) -> Option<Version> {
-        self.takeover.as_ref()?.backup_version
-    }
-
-    pub(in crate::coordinator) fn is_edited_since_restore(&self) -> bool {
-        self.restored.as_ref().is_some_and(|restored| restored.is_edited)
+    /// Whether the operator has confirmed the configuration, and could see this table's by then.
+    pub(in crate::coordinator) fn has_confirmed_beside(&self, survivor: &RoutingTable) -> bool {
+        let seen =
+            self.takeover.as_ref().and_then(|it| it.confirmed.as_ref()?.get(&survivor.identity.history));
+        seen >= Some(&survivor.configured)
     }
 
     pub(super) fn follow_restore(&mut self, record: &Record) {
@@ -69,98 +64,55 @@ impl ClusterState {
             (Some(restored), Record::Inherited { .. }) => restored.holdings.clear(),
             _ => {}
         }
-        if self.supersedes_survivors() {
-            self.restored.iter_mut().for_each(|it| it.waiting = WaitingChange::default());
+    }
+
+    pub(super) fn confirm(&mut self, seen: &BTreeMap<u64, Version>, replacement: Option<&Replacement>) {
+        if let Some(replacement) = replacement {
+            self.replace_at_once(replacement);
+        }
+        if let Some(takeover) = &mut self.takeover {
+            takeover.confirmed.get_or_insert_default().extend(seen);
         }
     }
 
-    /// A tier that serves, and that an operator has changed, knows better than a node that has been cut off all that time.
-    fn supersedes_survivors(&self) -> bool {
-        self.is_edited_since_restore() && self.is_dealt_out()
+    /// A survivor's configuration, as this tier could have it. An address never leaves the pool or changes its place there.
+    pub fn config_of(&self, survivor: &RoutingTable) -> Config {
+        let theirs = &survivor.config.public;
+        let in_use = BTreeSet::from_iter(theirs.iter().filter(|it| !it.retired).map(|it| it.address));
+        let mut config = Config { public: self.config().public.clone(), ..survivor.config.clone() };
+        config.add_as_retired(theirs);
+        for PublicAddress { address, retired } in &mut config.public {
+            *retired = !in_use.contains(address);
+        }
+        config
     }
 
-    /// The records, for a batch of their own, that put `backup` in force without what has changed hands by the survivor's table.
-    pub fn compare(&self, backup: &Config, survivor: &RoutingTable, unix_us: u64) -> Vec<Record> {
-        let waiting = self.restored.as_ref().map(|it| &it.waiting);
-        let (mut wanted, mut latest) = (backup.clone(), survivor.latest_holdings(backup, waiting));
-        // What an operator has given out since the restore is later than anything that the survivor knows.
-        let edited = self.restored.iter().filter(|it| it.is_edited);
-        latest.extend(edited.flat_map(|it| backup.holdings_since(&it.holdings)));
-        // It was itself restored from an older backup, and does not know this one's changes. Only its own removals count.
-        let is_older =
-            self.restored.as_ref().is_some_and(|&Restored { backup: (history, configured), .. }| {
-                let is_restored = ![history, survivor.identity.tier].contains(&survivor.identity.history);
-                is_restored && survivor.knows.get(&history).is_none_or(|&known| known < configured)
-            });
-        let is_superseded = self.supersedes_survivors();
-        let mut lines = if is_superseded {
-            Vec::new()
-        } else if is_older {
-            latest.clear();
-            let losses = Predecessor::from(survivor).lost_hosts.into_iter();
-            wanted.withhold_losses(losses.map(|(_, name, prefix)| (name, prefix)))
-        } else {
-            wanted.withhold(&latest)
-        };
+    /// What it would change to take a survivor's configuration, one line for each thing.
+    pub fn differences_of(&self, survivor: &RoutingTable) -> Vec<String> {
+        self.config_of(survivor).differences(self.config())
+    }
+
+    /// The records that account for a survivor's table, once the configuration is settled. The history lists what was not
+    /// taken of the newest one.
+    pub fn account_for(&self, survivor: &RoutingTable, is_newest: bool, unix_us: u64) -> Vec<Record> {
+        let differences = if is_newest { self.differences_of(survivor) } else { Vec::new() };
+        let mut lines = Vec::from_iter(differences.iter().map(|it| format!("not restored: {it}")));
         if survivor.format > self.table.format {
-            lines.push(format!(
-                "not restored: format {}; run `ferry upgrade finalize` again",
-                survivor.format
-            ));
+            let format = survivor.format;
+            lines.insert(0, format!("not restored: format {format}; run `ferry upgrade finalize` again"));
         }
-        let pools = [self.config(), &survivor.config].into_iter().flat_map(|it| &it.public);
-        lines.extend(wanted.adopt_addresses(pools.map(|it| it.address)));
-        lines.extend(survivor.config.differences(backup).iter().map(|it| format!("not restored: {it}")));
-
-        let mut records = self.records_for(&wanted, lines, unix_us);
-        let remains = survivor.remains(latest, &wanted);
-        if self.table.format > FIRST_TAGGED {
-            let remains = if self.is_dealt_out() { remains.without_ports() } else { remains };
-            let (history, configured) = (survivor.identity.history, survivor.configured);
-            records.push(Record::Compared {
-                history,
-                configured,
-                remains: (!is_superseded).then_some(remains),
-            });
-        } else if !self.is_dealt_out() {
-            // Every build must steer ports alike, and count the same versions.
-            let remains = Some(remains.without_ports().into());
-            records.push(Record::Preceded(Predecessor { remains, ..Predecessor::default() }));
-            // Nodes take a table only if its version is new.
-            records.push(Record::Tenants(Default::default()));
-        }
-        records
-    }
-
-    /// The same for nodes of format 7, which send no table.
-    pub(in crate::coordinator) fn compare_with_report(
-        &self,
-        report: &Predecessor,
-        unix_us: u64,
-    ) -> Vec<Record> {
-        let is_later = |version| self.backup_version().is_some_and(|backup| version > backup);
-        let losses = report.lost_hosts.iter().filter(|it| is_later(it.0));
-        let mut wanted = self.config().clone();
-        let mut lines = wanted.withhold_losses(losses.map(|&(_, name, prefix)| (name, prefix)));
-        lines.extend(wanted.adopt_addresses(report.public.iter().copied()));
-        let adopted = wanted.public.iter().skip(self.config().public.len());
-        lines.extend(adopted.map(|it| format!("not restored: {} is in the pool, but retired", it.address)));
-        self.records_for(&wanted, lines, unix_us)
-    }
-
-    fn records_for(&self, wanted: &Config, mut lines: Vec<String>, unix_us: u64) -> Vec<Record> {
-        let old = self.config();
         keep_lines(&mut lines, KEPT_BYTES);
-        let (tenants, rest) = (wanted.tenants.changes_since(&old.tenants), wanted.without_tenants());
-        let records = [
-            (!tenants.is_empty()).then_some(Record::Tenants(tenants)),
-            (rest != old.without_tenants()).then(|| Record::Configured { config: rest.into() }),
-            (!lines.is_empty()).then(|| {
-                let (author, replaced) = (Some(AUTHOR.into()), old.revision());
-                Record::Revised(ConfigChange { unix_us, author, replaced, differences: lines })
-            }),
-        ];
-        records.into_iter().flatten().collect()
+        let listed = (!lines.is_empty()).then(|| {
+            let (author, replaced) = (Some(AUTHOR.into()), self.config().revision());
+            Record::Revised(ConfigChange { unix_us, author, replaced, differences: lines })
+        });
+        // A tier that serves has flows, which it would remap or refuse if it took anything over.
+        let compared = Record::Compared {
+            history: survivor.identity.history,
+            configured: survivor.configured,
+            remains: (!self.is_dealt_out()).then(|| survivor.remains(self.config())),
+        };
+        listed.into_iter().chain([compared]).collect()
     }
 
     /// For the status, while the operator has yet to repeat any of the changes that the restore undid.
@@ -169,42 +121,22 @@ impl ClusterState {
         (last.author.as_deref() == Some(AUTHOR) && unix_us.saturating_sub(last.unix_us) < SHOWN_FOR_US).then(
             || {
                 let message = "the restored configuration is not the one that the tier last ran; \
-                           `ferry history` lists the differences, and what was withheld";
+                           `ferry history` lists the differences";
                 Problem { severity: Severity::Warning, topic: "restored".into(), message: message.into() }
             },
         )
     }
 }
 
-/// Cuts in two a comparison that the log has refused as too large, and returns the second part. None if it cannot be cut.
+/// Makes the records of [`ClusterState::account_for`] smaller, since the log has refused them as too large.
 ///
-/// The list of differences comes first, and the record that the comparison is done comes last. So a leader that takes over
-/// between two parts compares again, and nothing is withheld in silence.
-pub(in crate::coordinator) fn split(records: &mut Vec<Record>) -> Option<Vec<Record>> {
-    records.sort_by_key(|record| !matches!(record, Record::Revised(_)));
-    match &mut records[..] {
-        [Record::Tenants(changes)] if changes.len() > 1 => {
-            let middle = changes.keys().nth(changes.len() / 2)?.clone();
-            Some(vec![Record::Tenants(changes.split_off(&middle))])
-        }
-        [] | [_] => None,
-        _ => Some(records.split_off(1)),
-    }
-}
-
-/// Makes a part of a comparison smaller that is too large by itself. No slot is dealt out until it is written.
-///
-/// All that it withholds stays withheld. What goes is half of the list of differences, or part of what the table would remember
-/// of the survivor's, whichever is larger.
+/// What goes is half of the list of differences, or part of what the table would remember of the survivor's, whichever is larger.
 pub(in crate::coordinator) fn shorten(records: &mut [Record]) {
     let (mut lines, mut remains) = (&mut Vec::new(), None);
     for record in records {
         match record {
-            Record::Revised(change) if change.author.as_deref() == Some(AUTHOR) => {
-                lines = &mut change.differences
-            }
+            Record::Revised(change) => lines = &mut change.differences,
             Record::Compared { remains: of_survivor, .. } => remains = of_survivor.as_mut(),
-            Record::Preceded(by) => remains = by.remains.as_deref_mut(),
             _ => {}
         }
     }
