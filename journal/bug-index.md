@@ -252,6 +252,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [two-syn-acks](bugs/two-syn-acks.md): a client that acknowledged the first of two different SYN-ACKs was reset
 - [unanswered-strays](bugs/unanswered-strays.md): a ping to the tier, a tenant's echo reply and GRE got no answer
 - [unheard-challenge](bugs/unheard-challenge.md) (**open**): a port could not be used again if both ends lost its connection and neither heard a challenge
+- [vip-reflects](bugs/vip-reflects.md): every packet that a full VIP refused drew an answer
 
 ## Next hops
 
@@ -307,6 +308,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [late-ack-splits-stall](bugs/late-ack-splits-stall.md): a dead worker's late acknowledgements had packets shed
 - [late-answer](bugs/late-answer.md) (**open**): a move delays the packets for a next hop that is slow to answer an echo by half a second
 - [late-word](bugs/late-word.md): a switch sheds by a word that is older than it knows
+- [limit-after-death](bugs/limit-after-death.md): after a death, a VIP refused its returning clients at 70% of its limit
 - [limit-creeps](bugs/limit-creeps.md): Every rescale let a full VIP go further past its `max_flows`
 - [lingering-grace](bugs/lingering-grace.md): an overload soon after a long fault queued for too long
 - [long-backlog](bugs/long-backlog.md): a backlog of over 4.8 s leaves faster than a network is asked to carry
@@ -343,7 +345,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stall-sheds](bugs/stall-sheds.md) (**open**): after a stall, packets are shed that the worker could carry
 - [stalling-switch](bugs/stalling-switch.md): a switch that keeps stalling sheds next to nothing
 - [stalls-break-bound](bugs/stalls-break-bound.md) (**open**): stalls that keep coming delay packets by over 250 ms
-- [syn-flood](bugs/syn-flood.md) (**open**): 75,000 forged packets a second at one VIP stopped every new connection of the tier
+- [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
 - [tenants-shed-first](bugs/tenants-shed-first.md) (**open**): tenants are shed before a forged flood from outside
 - [uneven-shedding](bugs/uneven-shedding.md): a run reports that moving slots shed more than the others
 - [unreported-overload](bugs/unreported-overload.md): the judge ends a killed worker's overload too soon

@@ -1,22 +1,11 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B1", "B16"]
-harm = "security"
-summary = "A flood at a VIP with no `max_flows` fills the flow tables, and blocks a drain."
-when = "A VIP with no `max_flows`, which is the default, is flooded with UDP, or with complete TCP handshakes."
-effect = "The flood can hold 94% of every flow table, so a drain is refused."
-remedy = "Give the VIP its `protocol` and a `max_flows`."
+status = "mended"
 +++
 
 # syn-flood: 75,000 forged packets a second at one VIP stopped every new connection of the tier
 
-Part of it is mended. 
-
-## Why this is still a bug
-
-A flood can send just what the clients of a large service would, so no default for `max_flows` is safe. That shows that the flood must be let in, and not that it must take room.
-A balancer that chooses by a consistent hash needs no record of a flow while its backends stay the same. It could keep records only around a change of backends, and only for the flows that the change affects.
+It was mended in two steps. The last is [the default share](../decisions/floods.md): a VIP with no `max_flows` may hold half of the free room, and the autoscaler counts it three times.
+The rest of this page is about the first, after which a flood could still hold 94% of every table and block a drain.
 
 ## How it showed
 
@@ -59,13 +48,14 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `nor_is_it_ended_by_a_move_or_while_its_last_step_waits_in_a_switch` in `crates/flows/tests/slot/shares.rs`
 - `a_one_way_service_can_fill_a_worker_until_the_autoscaler_acts` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_udp_is_refused_before_it_takes_of_the_reserve` in `crates/protocol/tests/rules/floods.rs`
-- `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+- `one_flooded_vip_has_a_third_of_the_room_and_two_have_half` in `crates/protocol/tests/rules/floods.rs`
+- `a_flood_of_udp_leaves_room_to_drain_one_instance_of_two` in `crates/protocol/tests/rules/floods.rs`
 - `so_does_any_flood_at_a_vip_that_has_a_limit_or_takes_no_udp` in `crates/protocol/tests/rules/floods.rs`
 - `but_one_at_a_port_that_the_backend_calls_closed_does` in `crates/protocol/tests/rules/floods.rs`
 - `a_backend_whose_port_is_closed_is_spared_a_flood_for_a_second_and_keeps_its_flows` in `crates/flows/tests/slot/shares.rs`
 - `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_whole_handshakes_keeps_out_only_that_vips_tcp` in `crates/protocol/tests/rules/floods.rs`
-- `it_leaves_room_for_a_drain_too` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+- `it_leaves_room_for_a_drain_too` in `crates/protocol/tests/rules/floods.rs`
 
 `a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer` now says that 8% of the room is free, where it said that the worker is crowded.
 
@@ -84,10 +74,6 @@ The two were run together again for a minute, with a reading every 0.7 s. Both d
 of the time, and waited for one for the rest. So it is the rule of [shared-core](shared-core.md) at work, and rightly: the other choice is a queue without bound. UDP has no SYN to give way first, so open flows lose packets too.
 
 Nearly all the shedding came at 9, 15, 23 and 34 s, each time with two to four times the usual page faults. That fits the slots' indexes, which grow by half, and all at about the same moment. No profile was taken. The flood of SYNs did not dip in that minute.
-
-## Known issue
-
-A flood of UDP at a VIP whose backends take it in silence can hold 90% of every table, so that a drain is refused. If they answer it, it can hold 94%, and so can TCP that finishes its handshakes from real addresses. Open flows go on, and so do other services, unless one has more flows than the flood. Let backends that serve no UDP say *port unreachable*, which holds a flood to about a quarter; or filter it upstream, or scale up.
 
 ## Review
 

@@ -1,7 +1,7 @@
 //! The resets and ICMP errors with which a worker answers the packets that it does not pass.
 //!
 //! Anyone outside can forge a source, and so aim these at a third party. So the tier speaks there only for its own
-//! addresses, and answers strays at a limited rate. Towards tenants and backends it resets a connection in the name
+//! addresses, and at a limited rate: one for all strays, and one for each VIP's refusals. Towards tenants and backends it resets a connection in the name
 //! of the far end, since no other reset would be believed.
 
 use std::net::{IpAddr, SocketAddr};
@@ -23,6 +23,10 @@ pub struct TokenBucket {
 }
 
 impl TokenBucket {
+    pub fn is_full(&self, now: Time) -> bool {
+        self.full_at <= now
+    }
+
     pub fn take(&mut self, now: Time, tokens_per_s: u32) -> bool {
         const DEPTH: Duration = Duration::from_secs(1);
         let Some(refill) = DEPTH.checked_div(tokens_per_s) else { return false };
@@ -67,9 +71,24 @@ impl Context {
         };
         // No flow ever carried a packet whose TTL runs out here.
         let is_owed = may_be_old && reason != Discard::TtlExceeded;
-        let is_limited = is_stray(key.way, sent.destination, reason, &self.policy) && !is_owed;
+        let is_stray = is_stray(key.way, sent.destination, reason, &self.policy);
+        let is_limited = is_stray && !is_owed;
         if is_limited && !self.stray_replies.take(self.now, self.policy.stray_replies_per_s) {
             return Verdict::Discard(Discard::RateLimited);
+        }
+        // A flow that is refused for want of room has not been remapped, whoever owned it before.
+        let is_owed = is_owed && !matches!(reason, Discard::VipFull | Discard::TableFull);
+        if key.way == Way::ToVip && !is_stray && !is_owed {
+            // A packet may be refused before its port is looked at. Ports that are no VIP's must not each get a rate.
+            let answers = match self.policy.vips.get(sent.destination, key.kind).is_some()
+                || self.policy.retired_vips.contains(&sent.destination)
+            {
+                true => self.vip_counts.answers.entry(sent.destination).or_default(),
+                false => &mut self.stray_replies,
+            };
+            if !answers.take(self.now, self.policy.stray_replies_per_s) {
+                return Verdict::Discard(reason);
+            }
         }
         self.reply.clear();
         if reason == Discard::NoFlow && self.write_echo_reply(key.way, sent, packet).is_some() {

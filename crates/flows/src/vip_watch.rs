@@ -1,6 +1,6 @@
 //! What a worker needs in order to watch the VIPs: counts of their connections, and a source for each health check.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::net::{IpAddr, SocketAddr};
 
@@ -11,17 +11,34 @@ use rand_chacha::rand_core::Rng;
 
 use crate::hash::scale;
 use crate::record::{Key, Way};
+use crate::reply::TokenBucket;
 use crate::{Context, Discard};
 
 const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
 
-/// Since they were last taken.
 #[derive(Clone, Debug, Default)]
 pub struct VipCounts {
+    pub(crate) room: VipRoom,
+    /// For the answers to each VIP's refusals. Those that are full again are dropped.
+    pub(crate) answers: HashMap<SocketAddr, TokenBucket>,
+    /// These are since they were last taken.
     opened: HashMap<BackendId, u64>,
     refused: BTreeMap<VipId, u64>,
     /// For [`VipNews::Draining`]. Whoever reports them empties it.
     pub draining: BTreeSet<SocketAddr>,
+}
+
+/// What a worker knows of the VIPs that are near their [limits](crate::Slot::count_vips) in all its slots together.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct VipRoom {
+    /// The worker's room, divided among its slots. None while VIPs have no default share.
+    pub per_slot: Option<u64>,
+    /// Whether its slots share their parts of each `max_flows`.
+    pub is_pooled: bool,
+    /// How many more flows each may open. None until it has been counted.
+    pub left: HashMap<VipId, Option<u64>>,
+    /// The same VIPs, in the order in which they are counted.
+    pub turns: VecDeque<VipId>,
 }
 
 impl VipCounts {

@@ -2,8 +2,15 @@
 //!
 //! A closed connection is kept for its late packets, and an idle flow for as long as a silent switch may have a packet for
 //! it. Those take ports and room, for which [they give way](super::give_up). They are no reason to refuse their own tenant.
+//!
+//! A VIP with no `max_flows` has a [default share](default_share) of each worker's room, so that a flood leaves room for a drain.
+//! Each slot enforces its part of a `max_flows`. But a death leaves some slots empty, while the clients return to all alike. So
+//! a worker that has inherited slots pools its slots' parts.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use ferry_wire::config::{VipId, VipProtocol};
 
 use super::Slot;
 use super::shares::hurried_handshake_ns;
@@ -11,12 +18,19 @@ use crate::clock::Deadline;
 use crate::context::{Stage, before};
 use crate::record::{Key, Kind, Record, Way};
 use crate::table::Place;
-use crate::{Context, Discard};
+use crate::vip_watch::VipRoom;
+use crate::vips::Service;
+use crate::{Context, Discard, Policy};
 
 /// A packet that waits for no longer than this finds its flow still counted. With no silent switch, nothing has to lapse.
 const LAPSES_AFTER: Duration = Duration::from_secs(1);
 /// A search for dead handshakes may read the whole table, so a run of refusals starts no more than one in this time.
 const SEARCH_GAP_NS: u64 = 500_000_000;
+/// One call counts so many VIPs, and a search for the largest reads so many of the slots' counts.
+const COUNTED_TOGETHER: usize = 16;
+const SAMPLED_COUNTS: usize = 4096;
+/// No worker's default share is smaller, since so few flows can come together by chance.
+const LEAST_SHARE: u64 = 64;
 
 impl Slot {
     /// [`Self::flows`], without those that have timed out.
@@ -42,35 +56,137 @@ impl Slot {
 
     /// A packet that came in time makes a lapsed flow count again, whatever the limit. A later one does so only as a new flow would.
     #[cold]
-    pub(super) fn check_revival(&mut self, place: Place, now_ns: u64, cx: &Context) -> Result<(), Discard> {
+    pub(super) fn check_revival(
+        &mut self,
+        place: Place,
+        now_ns: u64,
+        cx: &mut Context,
+    ) -> Result<(), Discard> {
         let record = self.table.get(place);
         if record.is_closed() || !record.has_lapsed(cx.earliest_ns(now_ns)) {
             return Ok(());
         }
         let key = record.flow.client_key();
-        match cx.policy.routes.tenant(key.network) {
-            Some(named) if cx.quotas.has_all_its_ports(named) => Err(Discard::PortQuota),
-            _ if key.way == Way::ToVip && self.is_at_limit(&key, cx) => Err(Discard::VipFull),
-            _ => Ok(()),
+        if cx.policy.routes.tenant(key.network).is_some_and(|named| cx.quotas.has_all_its_ports(named)) {
+            Err(Discard::PortQuota)
+        } else if key.way == Way::ToVip && self.is_at_limit(&key, cx) {
+            Err(Discard::VipFull)
+        } else {
+            Ok(())
         }
     }
 
-    /// Whether the VIP has this slot's part of its `max_flows`, even once dead handshakes have given way.
+    /// Whether the VIP has all the flows that it may, even once dead handshakes have given way.
     pub(super) fn is_vip_full(&mut self, key: &Key, now_ns: u64, cx: &mut Context) -> bool {
         self.is_at_limit(key, cx) && {
-            self.cut_dead_handshakes_short(now_ns, cx);
+            let service = cx.policy.vips.get(self.aliases().real(key.tuple.destination), key.kind);
+            if service.is_some_and(|it| it.max_flows.is_some()) {
+                self.cut_dead_handshakes_short(now_ns, cx);
+            }
             self.is_at_limit(key, cx)
         }
     }
 
-    fn is_at_limit(&mut self, key: &Key, cx: &Context) -> bool {
+    /// If it is not, one more flow is counted against it.
+    fn is_at_limit(&self, key: &Key, cx: &mut Context) -> bool {
         let Some(service) = cx.policy.vips.get(self.aliases().real(key.tuple.destination), key.kind) else {
             return false;
         };
-        service.max_flows_in(self.id, cx.policy.slots()).is_some_and(|most| {
-            let held = |&protocol| self.table.live_at(key.tuple.destination, Kind::new(protocol, Way::ToVip));
-            u64::from(service.id.protocol.each().iter().map(held).sum::<u32>()) >= most
-        })
+        let (vip, room) = (counted_as(service, key.kind), &mut cx.vip_counts.room);
+        let Some(part) = self.part_of(service, room, &cx.policy) else { return false };
+        let held = self.held_by(vip, &cx.policy);
+        let has_its_part = service.max_flows.is_some() && held >= part;
+        if service.max_flows.is_some() && !room.is_pooled {
+            return has_its_part;
+        }
+        match room.left.get_mut(&vip) {
+            Some(Some(left)) => std::mem::replace(left, left.saturating_sub(1)) == 0,
+            Some(None) => has_its_part,
+            None => {
+                if is_near(held, part) {
+                    room.left.insert(vip, None);
+                    room.turns.push_front(vip);
+                }
+                has_its_part
+            }
+        }
+    }
+
+    /// Its part of the VIP's `max_flows`, or else of its default share.
+    fn part_of(&self, service: &Service, room: &VipRoom, policy: &Policy) -> Option<u64> {
+        let of_default = || Some(default_share(room.per_slot?, self.live_flows().into()));
+        service.max_flows_in(self.id, policy.slots()).or_else(of_default)
+    }
+
+    fn held_by(&self, vip: VipId, policy: &Policy) -> u64 {
+        let address = self.aliases().of(vip.address, &policy.hasher);
+        let held = |&protocol| self.table.live_at(address, Kind::new(protocol, Way::ToVip));
+        vip.protocol.each().iter().map(held).sum::<u32>().into()
+    }
+
+    /// Works out, for a few of the VIPs that are near their limits, how many more flows a worker with these `slots` may open.
+    /// Default shares are of its `room`, and with None there are none.
+    pub fn count_vips<'a>(
+        slots: impl Iterator<Item = &'a Self> + Clone,
+        room: Option<u64>,
+        cx: &mut Context,
+    ) {
+        let Context { policy, vip_counts: counts, now, .. } = cx;
+        counts.answers.retain(|_, bucket| !bucket.is_full(*now));
+        let (count, has_inherited) =
+            slots.clone().fold((0, false), |(n, any), it| (n + 1, any || it.deaths > 0));
+        let state = &mut counts.room;
+        (state.per_slot, state.is_pooled) = (room.and_then(|room| room.checked_div(count)), has_inherited);
+        for _ in 0..state.turns.len().min(COUNTED_TOGETHER) {
+            let Some(vip) = state.turns.pop_front() else { break };
+            match Self::room_left_to(vip, slots.clone(), room, state, policy) {
+                None => _ = state.left.remove(&vip),
+                left => {
+                    state.left.insert(vip, left);
+                    state.turns.push_back(vip);
+                }
+            }
+        }
+    }
+
+    /// None if it is near its limit in no slot, or is no longer counted in this way.
+    fn room_left_to<'a>(
+        vip: VipId,
+        slots: impl Iterator<Item = &'a Self>,
+        room: Option<u64>,
+        state: &VipRoom,
+        policy: &Policy,
+    ) -> Option<u64> {
+        let kind = Kind::new(vip.protocol.each()[0], Way::ToVip);
+        let service = policy.vips.get(vip.address, kind).filter(|it| counted_as(it, kind) == vip)?;
+        let (mut all_held, mut parts, mut used, mut is_any_near) = (0, 0, 0, false);
+        for slot in slots {
+            let (held, part) = (slot.held_by(vip, policy), slot.part_of(service, state, policy)?);
+            (all_held, parts, used) = (all_held + held, parts + part, used + u64::from(slot.live_flows()));
+            is_any_near |= is_near(held, part);
+        }
+        let most = match service.max_flows {
+            Some(_) => parts,
+            // It has half of what is free once it has a third of what the others leave.
+            None => ((all_held + room?.saturating_sub(used)) / 3).max(least_share(room?)).max(LEAST_SHARE),
+        };
+        is_any_near.then(|| most.saturating_sub(all_held))
+    }
+
+    /// How many flows these slots have of one protocol at the largest VIP that has no `max_flows`. A few slots tell which that is.
+    pub fn flows_of_largest_vip<'a>(slots: impl Iterator<Item = &'a Self> + Clone, policy: &Policy) -> u64 {
+        let counts = slots.clone().flat_map(|slot| {
+            let real = |&((vip, kind), held)| ((slot.aliases().real(vip), kind), held);
+            slot.table.live_at_vips().iter().map(real)
+        });
+        let mut sample = BTreeMap::<VipId, u32>::new();
+        for ((vip, kind), held) in counts.take(SAMPLED_COUNTS) {
+            if let Some(service) = policy.vips.get(vip, kind).filter(|it| it.max_flows.is_none()) {
+                *sample.entry(counted_as(service, kind)).or_default() += held;
+            }
+        }
+        let largest = sample.into_iter().max_by_key(|&(_, held)| held);
+        largest.map_or(0, |(vip, _)| slots.map(|slot| slot.held_by(vip, policy)).sum())
     }
 
     /// At VIPs with a limit, gives each handshake that has been silent for as long the deadline that it would have had in a flood.
@@ -99,4 +215,29 @@ impl Slot {
         self.lapse(now_ns, cx);
         self.lapse_by(cx.watermark_ns(now_ns), cx);
     }
+}
+
+/// A `max_flows` is for the whole VIP. With none, its TCP and its UDP each have a share, so a flood of one leaves the other.
+fn counted_as(service: &Service, kind: Kind) -> VipId {
+    let protocol = match (service.max_flows, kind) {
+        (Some(_), _) => service.id.protocol,
+        (None, Kind::BalancedTcp) => VipProtocol::Tcp,
+        (None, _) => VipProtocol::Udp,
+    };
+    VipId { protocol, ..service.id }
+}
+
+/// Half of what is free. So one party alone has a third of the `whole`, and two together have half.
+pub(super) fn default_share(whole: u64, used: u64) -> u64 {
+    (whole.saturating_sub(used) / 2).max(least_share(whole))
+}
+
+/// A party that has less is no reason for a table to be full.
+fn least_share(whole: u64) -> u64 {
+    whole / 8
+}
+
+/// A slot has the VIP counted this early, so that the count is there when it is needed.
+fn is_near(held: u64, part: u64) -> bool {
+    held >= part / 2
 }

@@ -138,6 +138,8 @@ fn a_flood_of_syns_stops_at_the_limit_and_harms_no_open_flow() {
         tier.send(Outside, &tcp(nth(SERVER, n), VIP, SYN, 0, 0));
         tier.balances(&tcp(CLIENT, OTHER_VIP, ACK, 1, 1));
     }
+    tier.discards(Outside, &tcp(TENANT, VIP, SYN, 0, 0), Discard::TableFull);
+    tier.wait(MILLISECOND * 5);
     tier.answers(Outside, &tcp(TENANT, VIP, SYN, 0, 0), Discard::TableFull).reset();
     assert_eq!(tier.counts(), (100_000, 0));
     tier.wait(Timeouts::default().tcp_transitory);

@@ -68,15 +68,17 @@ fn strays_from_outside_are_answered_at_a_limited_rate() {
 }
 
 #[test]
-fn tenants_backends_and_new_connections_are_always_answered() {
+fn tenants_and_backends_are_always_answered_and_new_connections_at_their_vips_rate() {
     let mut config = config(4);
+    let rate = config.limits.stray_replies_per_s;
     config.vips[1].backends.clear();
     let tier = &mut Tier::new(&config);
     assert_eq!(answered(tier, Tenants, |n| tcp(nth(TENANT, n), SERVER, ACK, 0, 0)), FLOOD);
     assert_eq!(answered(tier, Backends, |n| udp(BACKEND, nth(CLIENT, n))), FLOOD);
-    assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), OTHER_VIP, SYN, 0, 0)), FLOOD);
+    assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), OTHER_VIP, SYN, 0, 0)), rate);
     tier.cx.refusal = Some(Discard::TableFull);
-    assert_eq!(answered(tier, Outside, |n| udp(nth(CLIENT, n), VIP)), FLOOD);
+    assert_eq!(answered(tier, Outside, |n| udp(nth(CLIENT, n), VIP)), rate);
+    assert_eq!(answered(tier, Tenants, |n| udp(nth(TENANT, n), SERVER)), FLOOD);
 }
 
 #[test]
@@ -146,11 +148,16 @@ fn a_successor_limits_its_errors_about_a_ttl_like_any_owner() {
 }
 
 #[test]
-fn a_retired_vip_refuses_every_new_connection() {
+fn a_retired_vip_refuses_new_connections_at_a_rate_that_strays_do_not_use_up() {
     let old = config(4);
     let tier = &mut Tier::new(&old);
     tier.follow(&[&old, &Config { vips: Vec::new(), ..old.clone() }]);
-    assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, SYN, 0, 0)), FLOOD);
+    for to in [end([192, 0, 2, 1], 9), VIP] {
+        assert_eq!(
+            answered(tier, Outside, |n| tcp(nth(CLIENT, n), to, SYN, 0, 0)),
+            old.limits.stray_replies_per_s
+        );
+    }
 }
 
 /// It may have been given back, and be somebody else's.
@@ -235,4 +242,28 @@ fn a_vip_answers_pings_at_the_rate_of_other_replies_and_a_public_address_does_no
     (2..config(4).limits.stray_replies_per_s)
         .for_each(|_| _ = tier.answers(Outside, &ping(VIP), Discard::VipPing));
     tier.discards(Outside, &ping(VIP), Discard::RateLimited);
+}
+
+#[test]
+fn each_vip_answers_its_refusals_at_a_rate_of_its_own() {
+    let mut config = config(1);
+    config.vips.iter_mut().for_each(|vip| vip.max_flows = Some(1));
+    let (mut tier, rate) = (Tier::new(&config), config.limits.stray_replies_per_s);
+    for _ in 0..2 {
+        assert_eq!(answered(&mut tier, Outside, |n| udp(nth(CLIENT, n), VIP)), rate);
+        tier.discards(Outside, &tcp(SERVER, VIP, SYN, 1, 0), Discard::VipFull);
+        assert_eq!(answered(&mut tier, Outside, |n| udp(nth(SERVER, n), OTHER_VIP)), rate);
+        assert_eq!(answered(&mut tier, Outside, |n| udp(nth(CLIENT, n), end([192, 0, 2, 1], 9))), rate);
+        tier.wait(Duration::from_secs(1));
+    }
+}
+
+#[test]
+fn a_successor_tells_every_client_of_a_dead_owners_vip_and_not_every_one_that_finds_it_full() {
+    let mut config = config(1);
+    config.vips[0].max_flows = Some(1);
+    let (mut tier, rate) = (Tier::successor(&config), config.limits.stray_replies_per_s);
+    assert_eq!(answered(&mut tier, Outside, |n| tcp(nth(CLIENT, n), VIP, SYN, 1, 0)), rate);
+    assert_eq!(answered(&mut tier, Outside, |n| tcp(nth(SERVER, n), VIP, ACK, 1, 1)), FLOOD);
+    assert_eq!(answered(&mut tier, Outside, |n| udp(nth(CLIENT, n), OTHER_VIP)), FLOOD);
 }

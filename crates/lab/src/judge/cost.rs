@@ -77,8 +77,9 @@ fn cost(recording: &Recording) -> Cost {
 
 /// How many new connections the workers say that they refused for want of room or ports.
 pub(super) fn refusals_while_full(recording: &Recording) -> u64 {
-    let full = counters(recording)
-        .filter(|counter| matches!(counter, (_, "refused_total", Some("table_full" | "ports_full"), _)));
+    let full = counters(recording).filter(|counter| {
+        matches!(counter, (_, "refused_total", Some("table_full" | "vip_full" | "ports_full"), _))
+    });
     full.map(|(.., value)| value).sum()
 }
 

@@ -257,7 +257,11 @@ pub fn config(scenario: &Scenario, hosts: Option<&Hosts>, routes: Vec<Route>) ->
         public: (0..tier.public_ips).map(addresses::public).collect(),
         vips: (0..tier.vips).map(|number| addresses::vip(number, tier.backends_per_vip)).collect(),
         timeouts: tier.timeouts(),
-        limits: tier.limits(),
+        // The checker takes a packet that was refused in silence for a lost one.
+        limits: match scenario.expect.refusals {
+            true => ferry_wire::config::Limits { stray_replies_per_s: 1_000_000, ..tier.limits() },
+            false => tier.limits(),
+        },
         timing: tier.timing.clone(),
         // It is turned on once the flows are open.
         autoscale: None,

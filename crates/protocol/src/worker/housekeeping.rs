@@ -2,8 +2,11 @@
 
 use std::time::Duration;
 
+use ferry_flows::Slot;
 use ferry_wire::Time;
 use ferry_wire::api::Fate;
+use ferry_wire::config::VipNews;
+use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
 
 use super::tenants::TenantCensus;
@@ -77,6 +80,8 @@ impl Life<'_> {
         if now < housekeeping.not_before {
             return housekeeping.tick_at.max(housekeeping.not_before);
         }
+        // An older leader would not grow the tier for a VIP that nears its share.
+        let has_default_shares = self.membership.table().format >= FORMAT_9;
         if now >= housekeeping.tick_at {
             housekeeping.tick_at = now + TICK;
             if watermark.settled_at == Time::NEVER
@@ -94,6 +99,7 @@ impl Life<'_> {
                 cx,
                 slots.count().div_ceil(TICKS_PER_LAP),
             );
+            Slot::count_vips(slots.tables(), has_default_shares.then_some(slots.max_flows), cx);
             // Only the watermark can end it, and by now no switch waits for the ack of an earlier packet.
             if slots.take_quarantine_end(Time::ZERO + (now - Time::ZERO).saturating_sub(timing.ack_delay * 2))
             {
@@ -105,6 +111,10 @@ impl Life<'_> {
             housekeeping.measure_at = now + LOAD_WINDOW;
             let loads = slots.measure(now, self.counts.packet_cost.measure(now), overload.take_demand(), cx);
             self.membership.tell_coordinators(News::Load(loads));
+            if has_default_shares && self.membership.table().config.autoscale.is_some() {
+                let flows = Slot::flows_of_largest_vip(slots.tables(), &cx.policy);
+                self.membership.tell_leader(News::Vips(VipNews::Largest { flows, of: slots.flows }));
+            }
         }
         if let Some(asked_at) = housekeeping.census.take() {
             self.membership.tell_leader(News::Measured(asked_at));

@@ -7,7 +7,7 @@ use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::tcp::Flags;
-use ferry_wire::{NodeId, Side, edge};
+use ferry_wire::{Epoch, NodeId, Side, SlotId, WorkerId, edge};
 
 use crate::tier::*;
 
@@ -40,12 +40,17 @@ impl Bench {
     }
 
     fn after(records: &[Record], max_flows: u32, vip_keys: &str) -> Self {
+        Self::of_format(ferry_wire::VERSION, records, max_flows, vip_keys)
+    }
+
+    fn of_format(format: u8, records: &[Record], max_flows: u32, vip_keys: &str) -> Self {
         let routes = ["tenants", "outside", "backends"].map(|side| ROUTE.replace("outside", side)).join("\n");
         let mut tier = Tier::new(&format!(
             "public = ['203.0.113.1']\n{routes}\n[limits]\nmax_flows_per_instance = {max_flows}
             [[vips]]\naddress = '{VIP}'\n{vip_keys}\nbackends = [{{ address = '{BACKEND}' }}]
             [[vips]]\naddress = '{OTHER_VIP}'\nbackends = [{{ address = '172.16.0.3:80' }}]"
         ));
+        tier.cluster.table.format = format;
         records.iter().for_each(|record| tier.log(record.clone()));
         let (mut switch, mut worker) =
             (Switch::new(SWITCHES[0], applicant(0), 1), Worker::new(A, applicant(0), 1, [0; 32]));
@@ -54,6 +59,15 @@ impl Bench {
         let mut bench = Self { tier, switch, worker };
         (0..40 * STEPS_PER_S).for_each(|_| _ = bench.step(Side::Outside, []));
         bench
+    }
+
+    /// Names a successor for some slots, which starts them empty.
+    fn hand(&mut self, successor: WorkerId, epoch: Epoch, slots: &[SlotId]) {
+        let Self { tier, switch, worker } = self;
+        tier.inherit(successor, epoch, slots);
+        tier.order(switch, tier.table());
+        tier.order(worker, tier.table());
+        (0..STEPS_PER_S / 2).for_each(|_| _ = self.step(Side::Outside, []));
     }
 
     /// Sends packets from one side, and gives the side of each that leaves.
@@ -173,22 +187,65 @@ fn a_flood_of_syns_holds_little_room() {
     assert!(flooded(&[VIP], SYN).flows() < u64::from(MAX_FLOWS) / 8);
 }
 
-/// Syslog, say. The autoscaler lets a tier be 88% full at its highest target.
+/// Syslog, say. The autoscaler lets a tier be 88% full at its highest target, and counts a VIP with no limit three times.
 #[test]
 fn a_one_way_service_can_fill_a_worker_until_the_autoscaler_acts() {
-    let (mut bench, clients) = (Bench::new(MAX_FLOWS), MAX_FLOWS * 89 / 100);
-    bench.flood(Side::Outside, 200, clients / 200, |n| build(far(n), VIP, Transport::Udp));
-    assert_eq!(bench.flows(), u64::from(clients));
+    for (keys, clients) in [("", MAX_FLOWS * 33 / 100), ("max_flows = 100000", MAX_FLOWS * 89 / 100)] {
+        let mut bench = Bench::after(&[], MAX_FLOWS, keys);
+        bench.flood(Side::Outside, 200, clients / 200, |n| build(far(n), VIP, Transport::Udp));
+        assert_eq!(bench.flows(), u64::from(clients));
+    }
+}
+
+#[test]
+fn one_flooded_vip_has_a_third_of_the_room_and_two_have_half() {
+    for (vips, share) in [(&[VIP][..], MAX_FLOWS / 3), (&[VIP, OTHER_VIP], MAX_FLOWS / 2)] {
+        let flows = flooded(vips, Transport::Udp).flows();
+        assert!(flows.abs_diff(share.into()) < 20, "{flows} flows at {vips:?}");
+    }
+}
+
+#[test]
+fn a_vip_with_under_an_eighth_of_the_room_is_not_refused_for_what_others_hold() {
+    let (mut bench, host) =
+        (Bench::new(MAX_FLOWS), |n: u32| SocketAddrV4::new((0x0A00_0000 + n).into(), 2000));
+    bench.flood(Side::Tenants, 1000, 15, |n| build(host(n), far(n), Transport::Udp));
+    bench.flood(Side::Outside, 200, 12, |n| build(far(n), VIP, Transport::Udp));
+    assert_eq!(bench.flows(), 15_000 + 2400);
+}
+
+/// The leader of an older build would not grow the tier for it.
+#[test]
+fn a_vip_has_no_default_share_until_the_upgrade_is_finalized() {
+    let mut bench = Bench::of_format(8, &[], MAX_FLOWS, "");
+    bench.flood(Side::Outside, 200, 50, |n| build(far(n), VIP, Transport::Udp));
+    assert_eq!(bench.flows(), 10_000);
+}
+
+/// The worker has 1,600 of the VIP's flows in two slots, and inherits the other two. Their clients return to all four alike.
+#[test]
+fn after_a_death_a_vip_takes_back_its_clients_and_no_more_than_its_limit() {
+    let (ours, theirs) = SLOTS.split_at(2);
+    let mut bench = Bench::after(&[], MAX_FLOWS, "max_flows = 4000");
+    bench.hand(B, Epoch(10), theirs);
+    bench.flood(Side::Outside, 1600, 2, |n| build(far(n), VIP, SYN));
+    assert!((1500..1700).contains(&bench.flows()), "{} in {ours:?}", bench.flows());
+    bench.hand(A, Epoch(11), theirs);
+    let before = bench.flows();
+    bench.flood(Side::Outside, 1600, 1, |n| build(far(10_000 + n), VIP, SYN));
+    assert_eq!(bench.flows(), before + 1600);
+    bench.step(Side::Outside, (0..2000).map(|n| build(far(20_000 + n), VIP, SYN)));
+    assert_eq!(bench.flows(), 4000);
 }
 
 #[test]
 fn a_flood_of_udp_is_refused_before_it_takes_of_the_reserve() {
-    assert!(flooded(&[VIP], Transport::Udp).flows() <= u64::from(MAX_FLOWS) * 91 / 100);
+    let mut bench = Bench::after(&[], MAX_FLOWS, "max_flows = 100000");
+    bench.flood(Side::Outside, 200, 110, |n| build(far(n), VIP, Transport::Udp));
+    assert!(bench.flows() <= u64::from(MAX_FLOWS) * 91 / 100);
 }
 
-// Known issue: journal/bugs/syn-flood.md
 #[test]
-#[should_panic(expected = "the flood holds")]
 fn a_flood_of_udp_leaves_room_to_drain_one_instance_of_two() {
     let flows = flooded(&[VIP], Transport::Udp).flows();
     assert!(flows <= u64::from(MAX_FLOWS) / 2, "the flood holds {flows} flows");
@@ -238,9 +295,7 @@ fn a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out() {
     assert_eq!(flooded_and_answered().honest(), [100; 3], "the answered flood keeps others out");
 }
 
-// Known issue: journal/bugs/syn-flood.md
 #[test]
-#[should_panic(expected = "the answered flood holds")]
 fn it_leaves_room_for_a_drain_too() {
     let flows = flooded_and_answered().flows();
     assert!(flows <= u64::from(MAX_FLOWS) / 2, "the answered flood holds {flows} flows");

@@ -65,6 +65,11 @@ pub enum VipNews {
     Draining(Vec<SocketAddr>),
     /// A held port, and all the senders that keep it from being released. Since format 8.
     HeldFor(std::net::SocketAddrV4, Vec<std::net::SocketAddrV4>),
+    /// How many of all its flows are of one protocol at its largest VIP that has no `max_flows`. Since format 9.
+    Largest {
+        flows: u64,
+        of: u64,
+    },
 }
 
 /// A VIP as the leader sees it. The counts begin again with each leader.

@@ -147,6 +147,8 @@ impl VipWatch {
             VipNews::Draining(backends) => self.former_ports.with_flows.extend(backends),
             VipNews::HeldFor(port, senders) => self.held_ports.handle_senders(*port, senders),
             VipNews::HeldPorts(ports) => self.held_ports.handle_news(ports),
+            // It is for the autoscaler.
+            VipNews::Largest { .. } => {}
             VipNews::Counted { opened, refused } => {
                 opened
                     .iter()

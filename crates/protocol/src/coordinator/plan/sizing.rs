@@ -30,13 +30,20 @@ const TOLERANCE: f64 = 1.1;
 pub struct Demand {
     pub busy: f64,
     pub flows: f64,
+    /// Those of the `flows` that belong to the largest VIP with no `max_flows`.
+    pub vip: f64,
     /// For hot slots, which are not in `busy`.
     pub dedicated: f64,
 }
 
 impl Demand {
     fn load(&self) -> f64 {
-        self.busy.max(self.flows)
+        self.busy.max(self.flows).max(self.room_for_vip())
+    }
+
+    /// With less room, that VIP would be at its default share: half of what is free, and an eighth of the whole at least.
+    fn room_for_vip(&self) -> f64 {
+        (self.flows + 2.0 * self.vip).min(8.0 * self.vip)
     }
 
     /// How many instances it takes for none to be fuller than `share`, at this `load`.
@@ -141,6 +148,12 @@ impl Cause {
     ) -> String {
         let shared = (f64::from(serving) - demand.dedicated).max(1.0);
         let mut state = match demand.busy / shared {
+            _ if demand.room_for_vip() > demand.flows.max(demand.busy) => {
+                format!(
+                    "a VIP needs {} of the tables for its default share",
+                    percent(demand.room_for_vip() / shared)
+                )
+            }
             _ if demand.flows > demand.busy => format!("tables are {} full", percent(demand.flows / shared)),
             busy @ 1.0.. => format!("workers are offered {} of what they can carry", percent(busy)),
             busy => format!("workers are {} busy", percent(busy)),

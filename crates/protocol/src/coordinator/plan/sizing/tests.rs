@@ -192,6 +192,6 @@ fn it_keeps_between_its_bounds_and_shrinks_by_half_at_most() {
 
 #[test]
 fn a_hot_slot_takes_a_whole_worker_and_leaves_the_others_their_margin() {
-    assert_eq!(under(Demand { busy: 0.7, flows: 0.0, dedicated: 5.0 }, 6), []);
-    assert_eq!(under(Demand { busy: 0.8, flows: 0.0, dedicated: 5.0 }, 6), [(0, 7)]);
+    assert_eq!(under(Demand { busy: 0.7, dedicated: 5.0, ..Demand::default() }, 6), []);
+    assert_eq!(under(Demand { busy: 0.8, dedicated: 5.0, ..Demand::default() }, 6), [(0, 7)]);
 }
