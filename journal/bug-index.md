@@ -450,7 +450,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## The NAT log
 
 - [lost-found](bugs/lost-found.md): one unreadable folder stops `ferry prune` and `ferry who`
-- [nat-log-outage](bugs/nat-log-outage.md) (**open**): a power cut or a very long stall loses NAT log lines
+- [nat-log-outage](bugs/nat-log-outage.md): a power cut or a very long stall loses NAT log lines
 - [nat-log-sync](bugs/nat-log-sync.md): the NAT log repeats a failed sync as if that saved the data
 - [sigterm-full-disk](bugs/sigterm-full-disk.md): an instance that exits drops its unwritten NAT log in silence
 - [stranded-spool](bugs/stranded-spool.md): a killed instance's last NAT log lines stay in memory
@@ -460,6 +460,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [who-clone](bugs/who-clone.md): a second tier's logs make `ferry who` say that nobody had a live flow's port
 - [who-damaged](bugs/who-damaged.md): `ferry who` trusts a damaged file
 - [who-forward-cut](bugs/who-forward-cut.md): `ferry who` says that nobody had a forward which carried connections
+- [who-forward-never-ends](bugs/who-forward-never-ends.md): `ferry who` names a forward that a restore has ended
 - [who-forward](bugs/who-forward.md): `ferry who` and `ferry flow` say that nobody has a forwarded port
 - [who-neighbour](bugs/who-neighbour.md): another tier's restore makes `ferry who` say that nobody had a live flow's port
 - [who-old-forward](bugs/who-old-forward.md): after an upgrade, `ferry who` says that nobody had an older forward

@@ -47,6 +47,16 @@ fn a_sample_of_every_kind_of_seed_passes_on_rings() {
 }
 
 #[test]
+fn a_sample_of_seeds_passes_with_new_flows_waiting_for_the_nat_log() {
+    for first in
+        [0, ON_RINGS + HOUSEKEEPING_FROM, FEW_PORTS_FROM, Wider::Tenants.seeds(), Wider::Queries.seeds()]
+    {
+        let first = first + ferry_sim::Setup::WITH_NAT_LOG;
+        assert_eq!(survey(first..first + SAMPLE / 30, None, threads()).failures, [].into());
+    }
+}
+
+#[test]
 fn every_seed_that_ever_failed_passes() {
     let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
     for seed in lines.flat_map(str::split_whitespace) {

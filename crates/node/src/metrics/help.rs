@@ -96,6 +96,10 @@ pub fn of(name: &str) -> Option<&'static str> {
         "refused_total" => "Packets answered with a reset or an ICMP error.",
         "left_to_switch_total" => "Packets left for their switch to send again.",
         "nat_log_lost_total" => "Entries that the NAT log had no room for.",
+        "nat_log_waiting_bytes" => {
+            "Packets of new flows that wait until their lines in the NAT log are on the disk."
+        }
+        "nat_log_stalled" => "1 while new NAT flows are refused, because the NAT log's disk takes no lines.",
         "nat_log_errors_total" => "Failed writes to the NAT log. Each is tried again.",
 
         // Coordinators.

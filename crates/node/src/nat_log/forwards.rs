@@ -137,8 +137,8 @@ impl History {
             return None;
         }
 
-        let mut all = Vec::<Forwarding>::new();
-        for (&at, (_, targets)) in lines {
+        let (mut all, beginnings) = (Vec::<Forwarding>::new(), self.beginnings());
+        while let Some((&at, (_, targets))) = lines.next() {
             for open in all.iter_mut().filter(|it| it.until.is_none() && !targets.contains(&it.to)) {
                 open.until = Some(at);
             }
@@ -150,6 +150,16 @@ impl History {
                         until: None,
                     });
                 }
+            }
+            // A tier that is restored, or founded anew, cannot log the end of a forward that it never had. It repeats those
+            // that it has as soon as it takes their slots.
+            let next = lines.peek().map(|&(&at, &(is_new, _))| (at, is_new));
+            let mut since =
+                beginnings.iter().filter(|&&it| at < it && next.is_none_or(|(next, _)| it <= next));
+            let began = since.next().copied();
+            let is_repeated = since.next().is_none() && next.is_some_and(|(_, is_new)| !is_new);
+            for open in all.iter_mut().filter(|it| it.until.is_none() && !is_repeated) {
+                open.until = began;
             }
         }
         Some(all.into_iter().rev().filter(|it| it.from.is_none_or(|from| from <= window.until)).collect())

@@ -1,19 +1,24 @@
-//! The NAT log's part on a worker's thread. It never waits: what even the backlog has no room for is counted.
+//! The NAT log's part on a worker's thread. It never waits for the disk, and tells the worker how far the disk has got.
+//!
+//! A worker whose new flows wait for their lines opens none while the disk has stalled. So its backlog can grow by little
+//! more than a line for each open flow, and needs no limit. If new flows do not wait, what finds no room is lost, and counted.
 //!
 //! Once its lease has lapsed, a worker cannot tell whether a successor has its slots. So its entries wait, as its
 //! packets do, for the next lease or for the fence.
 
-use std::collections::{BTreeMap, BTreeSet, LinkedList};
+use std::collections::{BTreeMap, BTreeSet, LinkedList, VecDeque};
 use std::mem;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::sync::{Arc, OnceLock};
+use std::thread::Thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use ferry_flows::PortNote;
+use ferry_protocol::TakenOver;
 use ferry_wire::event::Event;
 use ferry_wire::survey::Ends;
 use ferry_wire::{Epoch, Identity, SlotId, Time, WorkerId};
@@ -27,7 +32,7 @@ use crate::metrics::Sheet;
 
 /// Several seconds' worth, at ten thousand new connections a second.
 const QUEUED_ENTRIES: usize = 1 << 16;
-/// So many more wait for a disk that has stalled. They take about 100 MB, and as much again in the spool.
+/// Unless new flows wait, so many more wait for a disk that has stalled. They take about 100 MB, and as much again in the spool.
 const BACKLOG_ENTRIES: usize = 1 << 19;
 /// A turn moves at most so many of them to the queue, which takes it under a millisecond.
 const BACKLOG_STEP: usize = 1 << 13;
@@ -49,6 +54,8 @@ pub struct Recorder {
     spool: Option<Spool>,
     pub troubles: Arc<Troubles>,
     pub forwards: Forwards,
+    /// What moves have brought in this turn.
+    pub taken_over: Vec<TakenOver>,
     identity: Identity,
     slots: BTreeSet<SlotId>,
     held: BTreeMap<Epoch, Vec<SlotId>>,
@@ -63,6 +70,13 @@ pub struct Recorder {
     listing: Option<Listing>,
     /// How many entries it has queued.
     queued: u64,
+    /// Whether every line is on the disk before its flow's first packet leaves, as the log is to say.
+    pub precedes_packets: bool,
+    /// Once so many entries are on the disk, so is all that happened before this time.
+    unsynced: VecDeque<(u64, Time)>,
+    synced_until: Time,
+    /// Its thread, if that must be told of new entries.
+    scribe: Option<Thread>,
     /// The scribe drops the other end when it is done.
     farewell: Option<Receiver<()>>,
 }
@@ -91,13 +105,18 @@ pub struct Troubles {
     pub(super) errors: AtomicU64,
     /// How many entries are on the disk.
     pub(super) saved: AtomicU64,
+    /// Whether new flows wait for their lines.
+    pub(super) waits: bool,
+    /// It is called whenever `saved` has risen.
+    pub wake_worker: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Recorder {
-    pub fn start(dir: &Path, worker: WorkerId) -> Result<Self> {
+    /// `waits` says whether the worker's new flows wait for their lines.
+    pub fn start(dir: &Path, worker: WorkerId, waits: bool) -> Result<Self> {
         let (queue, entries) = mpsc::sync_channel(QUEUED_ENTRIES);
         let (done, farewell) = mpsc::sync_channel(0);
-        let troubles = Arc::new(Troubles { worker, ..Troubles::default() });
+        let troubles = Arc::new(Troubles { worker, waits, ..Troubles::default() });
         let mut scribe = Scribe::new(dir, troubles.clone()).with_context(|| {
             format!("--nat-log: cannot write in {}; choose another folder", dir.display())
         })?;
@@ -120,11 +139,12 @@ impl Recorder {
                 std::thread::sleep(RECOVER_AGAIN_AFTER);
             }
         })?;
-        std::thread::Builder::new().name(format!("nat log {worker}")).spawn(move || {
+        let thread = std::thread::Builder::new().name(format!("nat log {worker}")).spawn(move || {
             scribe.run(&entries);
             drop(done);
         })?;
-        Ok(Self { farewell: Some(farewell), spool, ..Self::new(queue, troubles) })
+        let scribe = waits.then(|| thread.thread().clone());
+        Ok(Self { farewell: Some(farewell), spool, scribe, ..Self::new(queue, troubles) })
     }
 
     pub(super) fn new(queue: SyncSender<(Time, Entry)>, troubles: Arc<Troubles>) -> Self {
@@ -135,6 +155,7 @@ impl Recorder {
             spool: None,
             troubles,
             forwards: Forwards::default(),
+            taken_over: Vec::new(),
             identity: Identity::default(),
             slots: BTreeSet::new(),
             held: BTreeMap::new(),
@@ -145,6 +166,10 @@ impl Recorder {
             list_at: Time::ZERO,
             listing: None,
             queued: 0,
+            precedes_packets: false,
+            unsynced: VecDeque::new(),
+            synced_until: Time::ZERO,
+            scribe: None,
             farewell: None,
         }
     }
@@ -159,6 +184,12 @@ impl Recorder {
     ) {
         self.queue_backlog();
         events.iter().for_each(|(at, event)| self.follow(*at, event));
+        for TakenOver { at, slot, flow, has_ended } in mem::take(&mut self.taken_over) {
+            self.send(at, Entry::StillOpen { slot, flow });
+            if has_ended {
+                self.send(at, Entry::Freed { slot, flow, cause: None });
+            }
+        }
         for PortNote { at, slot, flow, opened, cause } in notes {
             self.send(
                 at,
@@ -172,9 +203,29 @@ impl Recorder {
         }
     }
 
+    /// All that happened before this time is on the disk. Call it once a turn has been recorded, with the same `now`.
+    pub fn synced_until(&mut self, now: Time) -> Time {
+        if !self.troubles.waits {
+            return Time::ZERO;
+        }
+        match self.unsynced.back_mut() {
+            _ if !self.unleased.is_empty() => {}
+            Some((queued, until)) if *queued == self.queued => *until = now,
+            _ => self.unsynced.push_back((self.queued, now)),
+        }
+        let saved = self.troubles.saved.load(Relaxed);
+        while let Some((_, until)) = self.unsynced.pop_front_if(|&mut (queued, _)| queued <= saved) {
+            self.synced_until = until;
+        }
+        self.scribe.iter().filter(|_| saved < self.queued).for_each(Thread::unpark);
+        self.synced_until
+    }
+
     /// Says that the log is whole so far, or how much it lacks, if that is due.
     fn vouch(&mut self, now: Time, slots_in_tier: u32) {
-        if now < self.alive_at || now >= self.leased_until {
+        // A backlog with no limit must not grow with time alone.
+        if now < self.alive_at || now >= self.leased_until || self.troubles.waits && !self.backlog.is_empty()
+        {
             return;
         }
         self.alive_at = now + ALIVE_EVERY;
@@ -186,6 +237,7 @@ impl Recorder {
             slots: self.slots.iter().copied().collect(),
             of: slots_in_tier,
             lost: self.lost,
+            precedes_packets: self.precedes_packets,
         };
         if self.try_queue(now, has) {
             if self.lost > 0 {
@@ -260,7 +312,13 @@ impl Recorder {
         if !slots.is_empty() {
             self.enqueue(
                 at.min(self.leased_until),
-                Entry::Has { identity: Some(self.identity), slots: Vec::new(), of: 0, lost: 0 },
+                Entry::Has {
+                    identity: Some(self.identity),
+                    slots: Vec::new(),
+                    of: 0,
+                    lost: 0,
+                    precedes_packets: false,
+                },
             );
             self.enqueue(at, Entry::Fenced { slots });
         }
@@ -271,7 +329,7 @@ impl Recorder {
     fn send(&mut self, at: Time, entry: Entry) {
         if at < self.leased_until {
             self.enqueue(at, entry);
-        } else if self.unleased.len() < QUEUED_ENTRIES {
+        } else if self.troubles.waits || self.unleased.len() < QUEUED_ENTRIES {
             self.unleased.push((at, entry));
         } else {
             self.count_loss();
@@ -288,7 +346,7 @@ impl Recorder {
         let number = self.queued;
         self.spool.iter_mut().for_each(|spool| spool.add(number, self.identity, at, &entry));
         let refused = if self.backlog.is_empty() { self.offer((at, entry)) } else { Some((at, entry)) };
-        if refused.is_some() && self.backlog.len() >= self.backlog_entries {
+        if refused.is_some() && !self.troubles.waits && self.backlog.len() >= self.backlog_entries {
             return false;
         }
         self.backlog.extend(refused);

@@ -80,7 +80,13 @@ fn unwritten_lines(segments: &[PathBuf], written: u64) -> io::Result<Vec<Line>> 
                 Record::Line(number, _) if number < written => {}
                 Record::Line(_, Line { time, entry }) => {
                     if std::mem::replace(&mut named, tier) != tier {
-                        let entry = Entry::Has { identity: tier, slots: Vec::new(), of: 0, lost: 0 };
+                        let entry = Entry::Has {
+                            identity: tier,
+                            slots: Vec::new(),
+                            of: 0,
+                            lost: 0,
+                            precedes_packets: false,
+                        };
                         lines.push(Line { time, entry });
                     }
                     lines.push(Line { time, entry });

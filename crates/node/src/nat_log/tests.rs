@@ -2,7 +2,9 @@
 
 mod files;
 mod model;
+mod restores;
 mod spool;
+mod waiting;
 
 use std::fs;
 use std::io::Write;
@@ -47,7 +49,13 @@ fn released(epoch: u32) -> Entry {
 }
 
 fn has(slots: &[SlotId], lost: u64) -> Entry {
-    Entry::Has { identity: Some(Identity::default()), slots: slots.into(), of: 1, lost }
+    Entry::Has {
+        identity: Some(Identity::default()),
+        slots: slots.into(),
+        of: 1,
+        lost,
+        precedes_packets: true,
+    }
 }
 
 fn second(seconds: u64) -> SystemTime {
@@ -341,7 +349,10 @@ fn a_scribe_says_how_wrong_its_clock_may_be_and_when_it_no_longer_knows() {
 fn of_second_tier(at: u64, epoch: u32, slots: &[u32]) -> [(u64, Entry); 2] {
     let (identity, slots) = (Identity::at_founding(7), Vec::from_iter(slots.iter().copied().map(SlotId)));
     let took = Entry::Took { identity, epoch: Epoch(epoch), slots: slots.clone(), inherited: true };
-    [(at, Entry::Has { identity: None, slots: Vec::new(), of: 8, lost: 0 }), (at, took)]
+    [
+        (at, Entry::Has { identity: None, slots: Vec::new(), of: 8, lost: 0, precedes_packets: true }),
+        (at, took),
+    ]
 }
 
 /// The port is now in slot 5, and its flow dies with its owner.
@@ -422,6 +433,7 @@ fn at(seconds: u64) -> Time {
 fn recorded(turns: &[(u64, &[Event], Option<PortNote>)]) -> String {
     let (queue, entries) = mpsc::sync_channel(100);
     let mut recorder = Recorder::new(queue, Arc::default());
+    recorder.precedes_packets = true;
     for &(now, events, note) in turns {
         let events: Vec<_> = events.iter().map(|event| (at(now), event.clone())).collect();
         recorder.record(at(now), &events, note.into_iter(), 1);
@@ -478,7 +490,7 @@ fn a_lease_that_lapses_and_is_renewed_leaves_no_gap() {
 fn a_full_queue_keeps_no_worker_waiting_and_the_log_says_what_it_lost() {
     let (queue, entries) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
-    recorder.backlog_entries = 0;
+    (recorder.backlog_entries, recorder.precedes_packets) = (0, true);
     let notes = |count| {
         (0..count).map(|client| PortNote {
             at: at(0),

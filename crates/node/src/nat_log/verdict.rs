@@ -17,6 +17,8 @@ use super::window::Window;
 const UNKNOWN_CLOCK_MARGIN: Duration = Duration::from_secs(5);
 /// For how long after an inheritance a dead owner's flow is named too, if its log does not say when it woke.
 const DOUBT: Duration = Duration::from_secs(120);
+/// A flow whose first packet a move takes along is logged again by then.
+const REPEATED_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Verdict {
@@ -227,12 +229,15 @@ impl History {
         (time < listed && !is_opened && self.holding_at(time).is_some()).then_some(listed)
     }
 
-    /// What the logs lack to show which flow died with the slot's owner. That owner's last moments are always missing, and do not count.
+    /// What the logs lack to show which flow died with the slot's owner. That owner's last moments are always missing. They
+    /// do not count if its new flows waited for their lines, since one that opened then has sent nothing.
     fn gaps_before_death(&self, slot: &SlotHistory, succeeded: SystemTime) -> Vec<Gap> {
         let before = Window::instant(succeeded - Duration::from_nanos(1));
         let ends = slot.covered.iter().filter(|&&(from, _)| from < succeeded).map(|&(_, until)| until);
         let died = match ends.max() {
-            Some(end) if succeeded < end || slot.left_the_logs_at(end) => succeeded,
+            Some(end) if succeeded < end || slot.left_the_logs_at(end) || slot.loose_ends.contains(&end) => {
+                succeeded
+            }
             end => before.widened(DOUBT).from.max(end.unwrap_or(SystemTime::UNIX_EPOCH)),
         };
         slot.gaps(slot.known_at(self.last_known(before), before.from), died)
@@ -244,7 +249,14 @@ impl History {
 
     /// Whether a change that matters came so soon after a move that it may have been before one that the source wrote.
     fn unordered(&self, slot: &SlotHistory, window: Window) -> Option<(Gap, Doubt)> {
-        let changes = self.changes.iter().map(|&(at, _)| at);
+        // A new owner that repeats the last one's line about a flow changes nothing.
+        let is_repeat = |position: usize, at: SystemTime, flow| {
+            let last = position.checked_sub(1).map(|it| self.changes[it]);
+            last.is_some_and(|(opened_at, it)| it == Change::Opened(flow) && at < opened_at + REPEATED_WITHIN)
+        };
+        let changes = self.changes.iter().enumerate().filter_map(|(position, &(at, change))| {
+            (!matches!(change, Change::StillOpen(flow) if is_repeat(position, at, flow))).then_some(at)
+        });
         let first = changes.clone().rfind(|&at| at <= window.from).unwrap_or(window.from);
         let changes = changes.filter(|&at| first <= at && at <= window.until);
         let mut moves = slot.taken.iter().map(|&from| Gap { from, until: from + slot.clock_error * 2 });

@@ -107,8 +107,8 @@ impl Export {
         }
         let number = self.count(party.now, &patches);
         let configured = party.membership.table().configured;
-        let roster = party.roster.clone();
-        (Transfer::FinalCopy { number, patches, lineages, configured, roster, unlogged: Vec::new() }, flows)
+        let (roster, unlogged) = (party.roster.clone(), party.unlogged.export(slots));
+        (Transfer::FinalCopy { number, patches, lineages, configured, roster, unlogged }, flows)
     }
 
     /// Gives the next part its number.

@@ -124,6 +124,10 @@ impl Sending {
         party.membership.note(party.now, Event::Held { epoch: self.of.epoch, slots: self.of.slots.clone() });
     }
 
+    pub fn is_granted(&self) -> bool {
+        self.catch_ups > 0 || !matches!(self.stage, Stage::PreCopying { .. } | Stage::PreCopied)
+    }
+
     pub fn has_part_to_send(&self) -> bool {
         matches!(self.stage, Stage::PreCopying { next } if next < self.of.slots.len())
             && self.copy.has_room_for_part()
@@ -218,6 +222,8 @@ impl Sending {
             {
                 return Ok(party.calm_at.max(party.drains_until));
             }
+            // The next sync of the NAT log lets these packets go.
+            Stage::Granted | Stage::PreCopying { .. } if !party.unlogged.fit_in_move(&self.of.slots) => {}
             // A catch-up comes only after the grant, so one that has ended is back at that stage.
             Stage::Granted | Stage::PreCopying { .. } => self.catch_up_or_final_copy(party, part_takes)?,
             Stage::HandedOver { flows } => {
@@ -294,6 +300,8 @@ impl Sending {
         let Move { epoch, destination, .. } = self.of;
         party.next_hops.unwatch(&self.of);
         party.count_for_quotas(&self.of.slots, -1);
+        // The destination has them, from the final copy.
+        party.unlogged.take_slots(|slot| self.of.slots.contains(&slot));
         for &slot in &self.of.slots {
             if let Some(old) = party.slots.placement(slot) {
                 let placement = Placement { owner: destination, epoch, ..old };

@@ -1,6 +1,6 @@
 //! What a worker shows of its flows: to a coordinator that searches or audits, and to the NAT log.
 
-use ferry_flows::{Policy, PortNote};
+use ferry_flows::Policy;
 use ferry_wire::survey::{Answer, Ends, Purpose, Query, Sight};
 use ferry_wire::table::RoutingTable;
 use ferry_wire::{CoordinatorId, SlotId};
@@ -8,12 +8,6 @@ use ferry_wire::{CoordinatorId, SlotId};
 use super::{Life, Worker};
 
 impl Worker {
-    /// The ports that were handed out and freed since the last call. A life keeps no notes before the
-    /// first, so whoever wants them asks after every poll.
-    pub fn port_notes(&mut self) -> impl Iterator<Item = PortNote> {
-        self.state.iter_mut().flat_map(|state| state.cx.port_notes.get_or_insert_default().drain(..))
-    }
-
     /// One step of [`ferry_flows::Slot::list_ports`]. A slot that is not here has no flows.
     pub fn list_ports(&self, slot: SlotId, from: u32) -> (Vec<Ends>, Option<u32>) {
         let state = self.state.as_ref();

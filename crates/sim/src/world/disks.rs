@@ -1,4 +1,6 @@
-//! The switches' disks. A write takes time, and one that a crash interrupts may or may not have landed.
+//! The switches' and the workers' disks. A write takes time, and one that a crash interrupts may or may not have landed.
+
+mod nat_log;
 
 use std::time::Duration;
 
@@ -28,6 +30,7 @@ pub struct Disk {
     /// What the running process has written, and is not synced yet.
     unsynced: Vec<(u64, Save)>,
     probe: Option<Save>,
+    nat_log: nat_log::NatLog,
 }
 
 impl Disk {
@@ -101,6 +104,7 @@ impl World {
 
     /// A probe changes no file and nothing waits for it, so it ends with any turn in which the disk is not stalled.
     pub(super) fn probe_disk(&mut self, at: usize) {
+        self.keep_nat_log(at);
         let node = &mut self.nodes[at];
         let begun = self.out.saves.extract_if(.., |save| matches!(save, Save::Probe(_))).last();
         node.disk.probe = begun.or(node.disk.probe.take());
@@ -115,6 +119,7 @@ impl World {
     /// The process has ended.
     pub(super) fn drop_unsynced_writes(&mut self, at: usize) {
         self.nodes[at].disk.probe = None;
+        self.nodes[at].disk.nat_log.lose_power();
         for (_, save) in std::mem::take(&mut self.nodes[at].disk.unsynced) {
             if self.now >= self.nodes[at].disk.stalled_until && self.dice.percent(30) {
                 self.nodes[at].disk.apply(&save);

@@ -94,8 +94,18 @@ fn what_a_failed_sync_did_not_save_is_written_again() {
 /// A tier is founded, and its worker's file for the next hour names it only if that is of format 8.
 fn files_of_tier(tier: u64, founded: u64, is_old: bool, second_hour: &[(u64, Entry)]) -> [String; 2] {
     let identity = Identity::at_founding(tier);
-    let has =
-        |at| (at, Entry::Has { identity: (!is_old).then_some(identity), slots: vec![SLOT], of: 1, lost: 0 });
+    let has = |at| {
+        (
+            at,
+            Entry::Has {
+                identity: (!is_old).then_some(identity),
+                slots: vec![SLOT],
+                of: 1,
+                lost: 0,
+                precedes_packets: true,
+            },
+        )
+    };
     let took = (founded, Entry::Took { identity, epoch: Epoch(1), slots: vec![SLOT], inherited: true });
     let hours =
         [vec![took, has(founded + 5)], [&[has(founded + 5)], second_hour, &[has(founded + 900)]].concat()];
@@ -184,7 +194,7 @@ fn a_worker_that_exits_waits_for_its_disk_or_says_what_it_has_lost() {
     let folder = dir.path().join("nat");
     let (queue, _unread) = mpsc::sync_channel(9);
     let mut recorders =
-        [Recorder::start(&folder, Default::default()).unwrap(), Recorder::new(queue, Arc::default())];
+        [Recorder::start(&folder, Default::default(), false).unwrap(), Recorder::new(queue, Arc::default())];
     // Nothing can be written while a file is in the folder's place.
     while fs::remove_dir_all(&folder).and_then(|()| fs::write(&folder, "")).is_err() {}
     recorders.iter_mut().for_each(|it| it.record(at(1), &[(at(1), leased(9))], note(1, true).into_iter(), 1));

@@ -71,14 +71,17 @@ impl Tier {
 
     fn list_slots(&mut self, worker: usize) {
         let lost = self.workers[worker].1.take().unwrap_or(0);
-        self.log(worker, Entry::Has { identity: None, slots: self.slots(worker), of: SLOTS, lost });
+        self.log(
+            worker,
+            Entry::Has { identity: None, slots: self.slots(worker), of: SLOTS, lost, precedes_packets: true },
+        );
     }
 
     fn begin_file(&mut self, worker: usize, slots: Vec<SlotId>) {
         self.workers[worker] = (self.files.len(), None);
         self.files.push(Vec::new());
         self.log(worker, clock(Some(1)));
-        self.log(worker, Entry::Has { identity: None, slots, of: SLOTS, lost: 0 });
+        self.log(worker, Entry::Has { identity: None, slots, of: SLOTS, lost: 0, precedes_packets: true });
     }
 
     fn take(&mut self, worker: usize, slot: SlotId, inherited: bool) {
@@ -107,7 +110,10 @@ impl Tier {
                 self.begin_file(owner, Vec::new());
             }
             (1, _) if has_faults => {
-                self.log(owner, Entry::Has { identity: None, slots: Vec::new(), of: 0, lost: 0 });
+                self.log(
+                    owner,
+                    Entry::Has { identity: None, slots: Vec::new(), of: 0, lost: 0, precedes_packets: true },
+                );
                 self.log(owner, Entry::Fenced { slots: self.slots(owner) });
                 self.slots(owner).into_iter().for_each(|slot| self.take(other, slot, true));
             }

@@ -62,7 +62,7 @@ fn a_spool_that_the_disk_refuses_is_kept_for_the_next_instance() {
     fs::write(&folder, "").unwrap();
     recover_own(&folder).unwrap_err();
     fs::remove_file(&folder).unwrap();
-    Recorder::start(&folder, Default::default()).unwrap().finish().unwrap();
+    Recorder::start(&folder, Default::default(), true).unwrap().finish().unwrap();
     let until = Instant::now() + Duration::from_secs(60);
     while spool_files(&folder) > 0 && Instant::now() < until {
         std::thread::sleep(Duration::from_millis(10));
@@ -75,7 +75,7 @@ fn a_spool_that_the_disk_refuses_is_kept_for_the_next_instance() {
 fn a_spool_that_is_let_go_after_the_next_instance_has_started_is_recovered() {
     let dir = tempfile::tempdir().unwrap();
     let held = spooled(dir.path(), &[opened(1)], 0);
-    let successor = Recorder::start(dir.path(), Default::default()).unwrap();
+    let successor = Recorder::start(dir.path(), Default::default(), true).unwrap();
     std::thread::sleep(Duration::from_millis(500));
     drop(held);
     let until = Instant::now() + Duration::from_secs(30);
@@ -88,13 +88,14 @@ fn a_spool_that_is_let_go_after_the_next_instance_has_started_is_recovered() {
 }
 
 /// The disk stalls while so many flows open. The queue has room for two, and the backlog for a hundred.
-fn logged_after_a_stall(flows: u8) -> Vec<Entry> {
+fn logged_after_a_stall(flows: u8, waits: bool) -> Vec<Entry> {
     let (queue, entries) = mpsc::sync_channel(2);
-    let (mut recorder, mut logged) = (Recorder::new(queue, Arc::default()), Vec::new());
+    let (mut recorder, mut logged) =
+        (Recorder::new(queue, Troubles { waits, ..Troubles::default() }.into()), Vec::new());
     recorder.backlog_entries = 100;
     let mut notes = (0..flows + 5).map(|client| PortNote { flow: flow(client), ..note(1, true).unwrap() });
     recorder.record(at(1), &[(at(1), leased(9))], notes.by_ref().take(flows.into()), 1);
-    for _ in 0..100 {
+    for _ in 0..200 {
         logged.extend(
             entries.try_iter().map(|(_, entry)| entry).filter(|it| matches!(it, Entry::Opened { .. })),
         );
@@ -105,14 +106,12 @@ fn logged_after_a_stall(flows: u8) -> Vec<Entry> {
 
 #[test]
 fn what_has_waited_for_a_stalled_disk_is_written_in_order() {
-    assert_eq!(logged_after_a_stall(90), Vec::from_iter((0..95).map(opened)));
+    assert_eq!(logged_after_a_stall(90, false), Vec::from_iter((0..95).map(opened)));
 }
 
-// Known issue: journal/bugs/nat-log-outage.md
 #[test]
-#[should_panic(expected = "flows are missing")]
 fn so_it_is_however_long_the_stall() {
-    assert!(logged_after_a_stall(200) == Vec::from_iter((0..205).map(opened)), "flows are missing");
+    assert!(logged_after_a_stall(200, true) == Vec::from_iter((0..205).map(opened)), "flows are missing");
 }
 
 /// A power cut ends a file anywhere, and may leave zeros in place of the pages before its end.

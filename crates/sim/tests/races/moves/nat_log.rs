@@ -1,0 +1,125 @@
+//! New flows that wait for their lines in the NAT log. The world checks that no packet leaves before its line is on a disk.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Cue, Harm, Site};
+use ferry_sim::traffic::CLIENT;
+use ferry_sim::{Promise, Setup, Violation, ms, us};
+use ferry_wire::tenant::Tenant;
+use ferry_wire::{Side, SlotId};
+
+use crate::script::*;
+
+/// A serves both slots, and half of the flows are a named tenant's. Each sync takes from half of this to all of it.
+fn logging(sync: Duration) -> Script {
+    let mut setup = Setup { nat_log_sync: Some(sync), ..Setup::plain(2) };
+    let routes = setup.config.edge.routes.iter().filter(|route| route.side == Side::Tenants);
+    let tenant = Tenant { vni: 5001, routes: routes.cloned().map(Into::into).collect(), ..Tenant::default() };
+    setup.config.tenants = [("acme".into(), tenant)].into_iter().collect();
+    Script::with(setup)
+}
+
+fn stall(script: &mut Script, worker: Site, lasts: Duration) {
+    script.world.stall_nat_log(worker.node().unwrap(), lasts);
+}
+
+/// Opens a NAT flow every half millisecond, so that some always wait. Each UDP flow sends for a while at once.
+fn open_flows(script: &mut Script, span: Duration) {
+    let mut streams = Vec::new();
+    for number in 0..span.as_micros() / 500 {
+        let is_tcp = number % 4 < 2;
+        let flow = script.world.traffic.open(SlotId(number as u32 % 2), true, is_tcp);
+        streams.extend((!is_tcp).then_some(flow));
+        streams.iter().rev().step_by(3).take(4).for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
+        script.wait(us(500));
+    }
+}
+
+/// Runs on, and returns how many new flows were refused. Nothing else may go wrong.
+#[track_caller]
+fn refusals(script: &mut Script, span: Duration) -> usize {
+    let is_refusal = |it: &Violation| {
+        it.promise == Promise::NotRefused
+            && it.what.contains("there is room")
+            && it.what.contains("nat: true")
+    };
+    let violations = script.run_on(span);
+    assert!(violations.iter().all(is_refusal), "{}{violations:#?}", script.world.transcript);
+    violations.len()
+}
+
+fn past_holds_us(script: &Script) -> Vec<(bool, u32)> {
+    script.world.cluster().past_moves.iter().map(|it| (it.aborted.is_none(), it.held_us)).collect()
+}
+
+#[test]
+fn a_new_flow_waits_for_its_line_and_an_open_one_does_not() {
+    let mut script = logging(ms(20));
+    script.world.talking = false;
+    let open = script.wait(ms(100)).world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(100));
+    let out = |script: &mut Script, span| {
+        let before = script.world.next_hops[0].packets;
+        script.wait(span).world.next_hops[0].packets - before
+    };
+    let new = script.world.traffic.open(SlotId(0), true, false);
+    (0..3).for_each(|_| script.world.traffic.talk(new, CLIENT));
+    assert_eq!(out(&mut script, ms(3)), 0);
+    script.world.traffic.talk(open, CLIENT);
+    assert_eq!(out(&mut script, ms(3)), 1);
+    assert!(out(&mut script, ms(20)) >= 4);
+    script.end();
+}
+
+#[test]
+fn a_move_takes_the_waiting_packets_along_and_pauses_no_longer() {
+    let mut script = logging(ms(16));
+    open_flows(&mut script, ms(30));
+    script.grow();
+    open_flows(&mut script, ms(100));
+    assert!(matches!(past_holds_us(&script)[..], [(true, ..2000)]), "{:?}", past_holds_us(&script));
+    script.end();
+}
+
+#[test]
+fn a_source_that_resumes_sends_them_itself() {
+    let mut script = logging(ms(8));
+    script.at(Cue::Confirming, B, mute(&[A], STALLS), ms(50)).grow();
+    open_flows(&mut script, ms(200));
+    assert!(!past_holds_us(&script)[0].0);
+    script.end();
+}
+
+#[test]
+fn they_are_logged_though_the_source_loses_power_as_it_releases() {
+    for (cue, victim) in
+        [(Cue::TakenOver, A), (Cue::Confirming, A), (Cue::Confirming, B), (Cue::TakenOver, B)]
+    {
+        let mut script = logging(ms(8));
+        script.at(cue, victim, Harm::Crash, s(9)).grow();
+        open_flows(&mut script, ms(100));
+        script.wait(s(6)).end();
+    }
+}
+
+#[test]
+fn a_stalled_log_refuses_new_flows_until_its_disk_is_back() {
+    let mut script = logging(ms(4));
+    [B, C].into_iter().for_each(|spare| _ = script.now(&[spare], Harm::Crash, FOR_GOOD));
+    stall(script.wait(s(5)), A, s(4));
+    assert_eq!(refusals(&mut script, ms(900)), 0);
+    assert!(refusals(&mut script, ms(200)) > 0);
+    assert_eq!(script.counter(A, "nat_log_waiting_bytes"), 0);
+    assert!(refusals(&mut script, ms(2950)) > 0);
+    assert_eq!(script.counter(A, "nat_log_stalled"), 0);
+    script.wait(s(3)).end();
+}
+
+#[test]
+fn a_worker_that_was_frozen_does_not_blame_its_disk() {
+    let mut script = logging(ms(16));
+    open_flows(&mut script, ms(20));
+    script.now(&[A], Harm::Freeze, ms(1200)).wait(s(3));
+    assert_eq!(script.counter(A, "refused_total"), 0);
+    script.end();
+}
