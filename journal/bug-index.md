@@ -182,7 +182,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Formats and upgrades
 
-- [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [unmended-in-format-7](bugs/unmended-in-format-7.md): several fixes that keep customers apart need the new build or format 8
 
 ## Keys and trust
@@ -546,4 +545,5 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [lost-at-vip](bugs/lost-at-vip.md) (**open**): audits lose a few UDP packets to a VIP, which no switch shed
+- [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port

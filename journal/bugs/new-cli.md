@@ -17,4 +17,4 @@ After that refusal the client sends one request for each backend and VIP, as the
 With old coordinators a command can stop half way. A refusal then says what was changed.
 
 ## Tests
-- `a_leader_of_format_7_is_sent_each_backend_of_each_vip` in `crates/node/src/api/older_leader.rs`
+- The fix and its test went when [no node worked in format 7 any more](../decisions/leaving-format-7.md).

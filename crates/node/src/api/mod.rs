@@ -8,7 +8,6 @@ mod endpoint;
 mod failure;
 mod keys;
 mod looking;
-mod older_leader;
 mod page;
 mod port_search;
 mod relay;

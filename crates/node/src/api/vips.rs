@@ -18,7 +18,6 @@ use utoipa::{IntoParams, OpenApi, ToSchema};
 
 use super::client::{Client, Error, author};
 use super::failure::{Failure, NotLeading};
-use super::older_leader::{for_backends, for_protocols};
 use super::port_search;
 use super::routes::{Answer, Body, Keyed, ask, key, printable};
 use super::server::Asker;
@@ -245,19 +244,12 @@ impl Client {
         backends: &[SocketAddr],
         keys: &Value,
     ) -> Result<VipChange, Error> {
-        for_backends(backends, |some| {
-            self.call(method.clone(), &path(name, some, &[("force", self.force)]), Some(keys))
-        })
+        self.call(method, &path(name, backends, &[("force", self.force)]), Some(keys))
     }
 
     /// Likewise for a DELETE. With `all` the name may fit two VIPs, or one that has left the configuration.
     pub fn remove_vip(&self, name: VipName, backends: &[SocketAddr], all: bool) -> Result<VipChange, Error> {
-        let remove = |name| {
-            for_backends(backends, |some| {
-                self.call(Method::DELETE, &path(name, some, &[("all", all)]), None::<&Value>)
-            })
-        };
-        if all { for_protocols(name, remove) } else { remove(name) }
+        self.call(Method::DELETE, &path(name, backends, &[("all", all)]), None::<&Value>)
     }
 }
 

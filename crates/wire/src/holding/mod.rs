@@ -135,14 +135,6 @@ impl RoutingTable {
         Remains { knows, left_out: Vec::new(), vips, ports, removed_routes }
     }
 
-    /// What this table has that a build of format 7 would drop, if it has any.
-    pub fn beyond_format_7(&self) -> Option<Remains> {
-        let (knows, left_out) = (self.knows.clone(), self.left_out.clone());
-        let remains =
-            Remains { knows, left_out, removed_routes: self.removed_routes.clone(), ..Remains::default() };
-        (remains != Remains::default()).then_some(remains)
-    }
-
     pub fn take_remains(&mut self, remains: &Remains) {
         for (&history, &version) in &remains.knows {
             self.knows.entry(history).and_modify(|it| *it = version.max(*it)).or_insert(version);
