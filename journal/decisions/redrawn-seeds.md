@@ -52,3 +52,21 @@ With all but the last two mends, 5 of 4,457 fresh seeds failed (from 1944000000)
 Three were not traced. In 1944001727, on both transports, a packet was shed after 70 ms for a worker that was not overloaded. In 1944001322 a worker lost its flows though no other was in reach.
 
 A build of `simulate` alone without optimization takes under a minute. Comparing two builds' transcripts of a seed shows at once which change redrew it.
+
+## A stream for each link
+
+Each link, disk, edge path and node was given a stream of its own, drawn from the seed and its place in the tier. That redraws every seed and race once. It was tried on the code of ad4df48b, with format 9 just begun, and these then failed.
+
+| race or seed | failure | cause |
+| --- | --- | --- |
+| `recovered_switches_are_ready_once_a_leader_has_revived_the_only_instance_that_is_left`, on both transports | One switch was still unready. | A worker whose lease the leader has revived tells each switch only in that switch's turn, so a switch stays unready for up to a round of 500 ms. It could ask them all at once. |
+| 2000000066, on both transports | A switch became unready for 35 ms with no fault on its path. | A switch counts a worker as reached only by a request that has a lease and follows a recent answer. Both instances were restarted twice within 0.25 s, and for a whole lease of 800 ms the switch counted none. |
+| `a_hold_that_has_borrowed_leaves_room_for_a_neighbours_stall`, on both transports | One packet was dropped. | not traced |
+| `short_stalls_in_a_row_shed_nothing_for_a_worker_that_can_carry_what_it_is_offered` | 658 packets were shed during a move. | not traced |
+| `switches_that_keep_stalling_do_not_put_off_an_overloaded_workers_final_copies` | Moving slots shed six packets more than their share. | not traced |
+| 1910001291, 1900000694 and 1000001900000591 | A packet took 289, 359 and 510 ms. | not traced |
+| 1900000626 on both transports, and 1000001900000694 | A switch's store had no room for a packet that it had not shed. | not traced |
+
+Two tests stop at their first failure, so there may be more. **These are failures of the product, which the present draws happen to miss.** The change waits until they are mended, since to mark those tests as expected to fail would hide new faults behind them.
+
+It will not make seeds immune to change. An added message still moves later draws on its own link, and wakes its receiver at another time. How many seeds then keep their course has not been measured.

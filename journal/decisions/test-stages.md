@@ -1,0 +1,20 @@
+# Running the tests in stages
+
+## The problem
+`make test` took 23 minutes on 32 cores, and its timed scenarios sometimes failed. They ran on half of the cores, beside the other half's tiers, 63 tests of the log and a compiler.
+Meanwhile most of the 153 tests of the commands queued on one mutex, though they spend their time waiting.
+
+## The options
+- **cargo-nextest** runs each test as a process, and limits groups of them. It would have to be installed on every fresh machine, and cores and namespaces would still need a wrapper script. It was not tried.
+- **Lanes inside the tests' rig**, by several mutexes and thread affinity. Each binary would then run by itself, with its own slow last test.
+- **A small scheduler in `tools/test`.** It asks cargo for the binaries, and gives each job cores of its own. This was chosen. Plain `cargo test` still works, and still takes turns on the mutexes.
+
+The simulator's tests could run at idle priority beneath the lanes, which would save a few minutes. They do not, since the lanes' tests have real leases and deadlines.
+
+## What was measured
+On eight cores of a machine that was otherwise full of compilers, the tests of the commands, the log and the real clients took about 950 s together, with one of the upgrades left out. Eight lanes would take two minutes for that.
+The races take about 25 core-minutes on each transport, and the seeds over 80, so the simulator is the greater part of the whole.
+
+## A wrong guess
+Every tier was believed to have a random loopback address. The tests of keys use 127.40.0.1, and five of them failed as soon as two ran at once. A fixed address in a later test would do the same, but only now and then.
+So each test in a lane has its own network namespace. Where none can be made, they run one at a time.
