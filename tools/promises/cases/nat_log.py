@@ -88,10 +88,14 @@ def clock():
         expect(examine(t, [(ended, at, None)])[0] == 0, f"of one that had ended over 3 s before: {who(t, ended, at)}")
 
 
-@case("nat-log:stuck-disk", "D87", 20, is_full=False)
-@case("nat-log:full-disk", "D87", 20, is_full=True)
-def bad_disk(is_full):
-    """For a while the NAT log's disk is full, or its writes hang. No packet waits, and what is not written is counted."""
+@case("nat-log:stuck-disk", "D87", 20, is_full=False, waits=True)
+@case("nat-log:full-disk", "D87", 20, is_full=True, waits=True)
+@case("nat-log:stuck-disk-no-wait", "D87", 20, is_full=False, waits=False)
+@case("nat-log:full-disk-no-wait", "D87", 20, is_full=True, waits=False)
+def bad_disk(is_full, waits):
+    """For a while the NAT log's disk is full, or its writes hang. A new flow is logged or refused, and open ones go on.
+
+    If new flows do not wait for the log, none is refused, and what is not written is counted."""
 
     def files():
         return [path for path in (t.dir / "nat").rglob("*") if path.is_file()]
@@ -99,18 +103,27 @@ def bad_disk(is_full):
     def written():
         return sum(path.read_text().count("10.1.") for path in files())
 
-    t = Tier(public=None, instances=1, spares=0, env=NAT_LOG)
+    t = Tier(public=None, instances=1, spares=0, env=NAT_LOG | ({} if waits else {"FERRY_NAT_LOG_WAIT": "false"}))
     shell(f"mkdir {t.dir}/nat; mount -t tmpfs -o size={'256k' if is_full else '100m'} none {t.dir}/nat")
     with t:
+        before = t.ask(range(1, 11))
         if not is_full:
             aim = ["-e", "inject=write,writev,pwrite64:delay_enter=60s", *(f"-P{path}" for path in files())]
             tracer = t.spawn(["strace", "-qq", "-f", "-o", "/dev/null", *aim, "-p", t.pids["instance-0"]])
             sleep(1)
         flows = (udp((f"10.1.0.{n % 200}", 1024 + n // 200), SERVER) for n in range(100000))
-        opened = len(passed(t.burst(TENANTS, flows, wait=2), OUTSIDE))
+        out = t.burst(TENANTS, flows, wait=3)
+        opened, refused = len(passed(out, OUTSIDE)), t.metric("instance", 'ferry_worker_refused_total.*"nat_log_stalled"')
         require(written() < 10000, "the disk kept up")
-        expect(opened == 100000, f"{opened} of 100,000 flows open")
+        if waits:
+            expect(opened <= written(), f"{opened} flows open, and {written()} are on the disk")
+            expect(opened + refused == 100000, f"{refused} of the other {100000 - opened} are refused")
+        else:
+            expect(opened == 100000, f"{opened} of 100,000 flows open")
+        expect(len(before) == 10 and t.ask(range(1, 11)) == before, "ten open flows go on")
         shell(f"mount -o remount,size=100m {t.dir}/nat") if is_full else tracer.kill()
         sleep(4)
         counted = t.metric("instance", "ferry_worker_nat_log_lost_total")
-        expect(written() + counted >= 100000, f"afterwards {written()} are written, and {counted} counted as lost")
+        is_whole = counted == 0 if waits else written() + counted >= 100000
+        expect(is_whole, f"afterwards {written()} are written, and {counted} counted as lost")
+        expect(len(t.ask(range(11, 21))) == 10, "ten new flows open")
