@@ -578,6 +578,9 @@ pub struct InstanceStatus {
     #[serde(default)]
     #[schema(value_type = Vec<String>)]
     pub full_links: Vec<SocketAddr>,
+    /// It refuses new NAT flows, because the disk of its NAT log takes no lines. The tier drains it if it can.
+    #[serde(default)]
+    pub nat_log_stalled: bool,
 }
 
 /// What an instance cannot reach: the switches, or any next hop of one side.

@@ -115,6 +115,7 @@ fn state(instance: &InstanceStatus, autoscales: bool) -> &'static str {
         InstanceStatus { reachable: false, .. } => "unreachable",
         InstanceStatus { cut_off: Some(_), .. } => "cut off",
         InstanceStatus { stalled_at, .. } if !stalled_at.is_empty() => "stalled",
+        InstanceStatus { nat_log_stalled: true, .. } => "NAT log stalled",
         InstanceStatus { leaving: true, .. } => "leaving",
         InstanceStatus { cordoned: true, .. } if autoscales => "cordoned",
         InstanceStatus { slots: 0, .. } => "spare",
