@@ -1,7 +1,10 @@
 //! UDP flows that consist of queries and their answers, such as DNS and NTP.
 //!
-//! A resolver uses a new port for each lookup, so such a flow ends soon after its last answer. It is known by its packets
-//! being DNS or NTP messages. A port number proves nothing, since VPNs use ports 53 and 123 too.
+//! A resolver uses a new port for each query, so such a flow must end soon. It is known by its packets being DNS or NTP
+//! messages. A port number proves nothing, since VPNs use ports 53 and 123 too.
+//!
+//! At those two ports, a flow that begins with a query is a *lookup* for good, and lasts `timeouts.dns_ntp` from its client's
+//! last packet. At any other port it is ordinary UDP, which ends early if all its queries have been answered.
 //!
 //! An answer repeats its query's [identifier](Id). That lets a slot which is short of ports use an answered query's port again
 //! within its hold-down: the old identifiers stay held down, and the new flow gets only the answers to its own queries.
@@ -106,7 +109,7 @@ pub struct Queries {
     id_count: u8,
 }
 
-/// Its server has port 53 or 123, so it is counted even as a stream, and lasts less long while it waits.
+/// Its server has port 53 or 123, so it is counted whatever it carries.
 const WELL_KNOWN: u8 = 1;
 /// Its first packet was a message of this protocol.
 const DNS: u8 = 2;
@@ -123,6 +126,10 @@ const REUSED: u8 = 32;
 const JUST_ANSWERED: u8 = 128;
 
 impl Queries {
+    /// Of other UDP at port 53 or 123, whose latest packet looked like a query and was refused. Any packet that passes clears it.
+    pub const ONE_REFUSED: Self =
+        Self { unanswered: 0, exchanges: 0, flags: WELL_KNOWN, ids: [0; MOST_IDS], id_count: 0 };
+
     /// For the flow that this datagram opens. The datagram has yet to be [counted](Self::after_packet).
     pub fn opening(key: &Key, datagram: &[u8]) -> Self {
         let is_well_known = key.class() == Class::DnsNtp;
@@ -133,7 +140,12 @@ impl Queries {
         Self { flags, ids: [id.value, 0, 0], id_count: 1, ..Self::default() }
     }
 
-    /// A flow that has had anything but queries and their answers becomes ordinary UDP, and is counted no more.
+    /// The same for a flow that has already carried other UDP, of which its server may send more.
+    pub fn after_other_udp(self) -> Self {
+        Self { flags: self.flags | UNMATCHED, ..self }
+    }
+
+    /// Unless it is a lookup, a flow that has had anything but a few queries and their answers is counted no more.
     pub fn after_packet(mut self, from_client: bool, id: Option<Id>) -> Self {
         // After a loss, some query is unanswered for ever.
         if self.unanswered == 0 || from_client && self.has(JUST_ANSWERED) {
@@ -149,9 +161,9 @@ impl Queries {
             }
             None => self.flags |= UNMATCHED,
         }
-        let is_lookup = !self.is_stream() && !self.has(UNMATCHED | OVERFLOWED);
+        let is_plain = !self.is_stream() && !self.has(UNMATCHED | OVERFLOWED);
         // On a reused port the identifiers keep out what was meant for an earlier flow.
-        let is_counted = is_lookup || self.has(REUSED) || self.has(WELL_KNOWN) && id.is_some();
+        let is_counted = is_plain || self.has(REUSED) || self.is_lookup();
         if is_counted { self } else { Self::default() }
     }
 
@@ -201,7 +213,7 @@ impl Queries {
             && !self.has(UNMATCHED | OVERFLOWED)
     }
 
-    /// Whether it ends sooner than other UDP. Away from the well-known ports, only matching answers prove that it may.
+    /// Whether its server has nothing to send but answers. Away from the well-known ports, only matching answers prove that.
     pub fn is_brief(self) -> bool {
         if self.has(WELL_KNOWN) {
             self.is_dns_or_ntp() && !self.is_stream() && !self.has(UNMATCHED)
@@ -218,8 +230,8 @@ impl Queries {
         self.has(DNS | NTP)
     }
 
-    pub fn is_well_known(self) -> bool {
-        self.has(WELL_KNOWN)
+    pub fn is_lookup(self) -> bool {
+        self.has(WELL_KNOWN) && self.is_dns_or_ntp()
     }
 
     pub fn on_reused_port(self) -> Self {

@@ -11,8 +11,6 @@ use crate::record::Record;
 
 /// For its late packets. After that only its port's hold-down is remembered.
 const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
-/// How long a query waits for its answer, as in Linux's connection tracking. Resolvers give up sooner.
-const UNANSWERED_QUERY_LASTS_NS: u64 = 30_000_000_000;
 /// The part of an answered query's hold-down that is never waived. Nearly all late copies come within it.
 const LEAST_HOLD_DOWN_NS: u64 = 20_000_000_000;
 
@@ -68,7 +66,7 @@ impl Record {
     pub fn idle_timeout(&self, protocol: Protocol, waits: &Waits) -> Timeout {
         let class = Class::of(protocol, self.flow.server().port());
         let own = waits.idle[class as usize];
-        if class == Class::DnsNtp && !self.tcp.queries().is_brief() {
+        if class == Class::DnsNtp && !self.tcp.queries().is_lookup() {
             own.max(waits.idle[Class::Udp as usize])
         } else {
             own
@@ -79,15 +77,8 @@ impl Record {
 impl Waits {
     /// How long a flow of queries lasts, whose port gives it this `timeout`.
     pub fn for_queries(&self, queries: Queries, timeout: Timeout) -> u64 {
-        let [udp_ns, brief_ns] = [Class::Udp, Class::DnsNtp].map(|class| self.idle[class as usize].as_ns());
-        match (queries.is_well_known(), queries.is_brief()) {
-            (true, false) => timeout.as_ns().max(udp_ns),
-            (true, true) if queries.unanswered > 0 => {
-                timeout.as_ns().max(udp_ns.min(UNANSWERED_QUERY_LASTS_NS))
-            }
-            (false, true) => timeout.as_ns().min(brief_ns),
-            _ => timeout.as_ns(),
-        }
+        let ends_early = !queries.is_lookup() && queries.is_brief();
+        if ends_early { timeout.min(self.idle[Class::DnsNtp as usize]) } else { timeout }.as_ns()
     }
 
     /// How much of an answered query's hold-down a slot may waive when it has no other port.

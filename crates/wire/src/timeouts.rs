@@ -15,7 +15,7 @@ pub struct Timeouts {
     /// RFC 4787 REQ-5.
     #[serde(with = "crate::duration")]
     pub udp: Duration,
-    /// For UDP to ports 53 and 123. RFC 4787 REQ-5a.
+    /// For a DNS or NTP lookup, from its last query (RFC 4787 REQ-5a). Stock resolvers wait up to ten seconds for an answer.
     #[serde(with = "crate::duration")]
     pub dns_ntp: Duration,
     /// RFC 5508 REQ-2.
@@ -39,7 +39,7 @@ impl Default for Timeouts {
     fn default() -> Self {
         Self {
             udp: Duration::from_secs(120),
-            dns_ntp: Duration::from_secs(5),
+            dns_ntp: Duration::from_secs(10),
             icmp: Duration::from_secs(60),
             tcp_established: Duration::from_mins(124),
             tcp_transitory: Duration::from_mins(4),
@@ -68,6 +68,12 @@ pub struct Connectionless {
 }
 
 impl Connectionless {
+    /// What a successor must allow for if a worker of format 8 may have had its slot. That keeps a busy lookup for as long as
+    /// other UDP, and its table does not say which backends may answer late for another VIP.
+    pub fn of_format_8(self, hold_down: Duration) -> Self {
+        Self { dns_ntp: self.dns_ntp.max(self.udp).max(hold_down), ..self }
+    }
+
     /// The longer of each.
     pub fn max(self, other: Self) -> Self {
         Self {

@@ -16,6 +16,7 @@ use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::context::Stage;
 use crate::hash::scale;
+use crate::queries::Id;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::service_ports::is_always_a_service;
 use crate::table::Place;
@@ -198,10 +199,10 @@ impl Slot {
 
     /// Whether this is a new DNS or NTP query from a port whose earlier ones were all answered, by a backend that takes no
     /// more. That flow is complete, so the query opens another.
-    pub(super) fn is_drained(&self, place: Place, lookup: &Lookup, cx: &Context) -> bool {
+    pub(super) fn is_drained(&self, place: Place, lookup: &Lookup, payload: &[u8], cx: &Context) -> bool {
         let record = self.table.get(place);
         !lookup.is_error
-            && is_query_for_old_backend(record, self.aliases(), lookup.key.way, cx)
+            && is_query_for_old_backend(record, self.aliases(), lookup.key.way, payload, cx)
             && record.tcp.queries().is_settled()
     }
 
@@ -211,11 +212,12 @@ impl Slot {
         &mut self,
         place: Place,
         way: Way,
+        payload: &[u8],
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let record = self.table.get(place);
-        if is_query_for_old_backend(record, self.aliases(), way, cx)
+        if is_query_for_old_backend(record, self.aliases(), way, payload, cx)
             && record.tcp.queries_open_since_ns().is_some_and(|since| now_ns >= since + QUERIES_LAST_NS)
         {
             cx.count_ended(Cause::Unanswered);
@@ -285,12 +287,19 @@ fn may_lose_answers(cx: &Context) -> bool {
 }
 
 /// Whether a packet is a DNS or NTP query whose flow's backend takes no new connections, while another does.
-fn is_query_for_old_backend(record: &Record, aliases: &Aliases, way: Way, cx: &Context) -> bool {
+fn is_query_for_old_backend(
+    record: &Record,
+    aliases: &Aliases,
+    way: Way,
+    datagram: &[u8],
+    cx: &Context,
+) -> bool {
     let flow = &record.flow;
     way == Way::ToVip
         && record.counts_queries()
         && record.tcp.queries().is_dns_or_ntp()
         && !cx.policy.would_choose(flow, aliases)
+        && Id::of(datagram, flow.server().port()).is_some()
         && cx
             .policy
             .vips

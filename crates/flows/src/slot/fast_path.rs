@@ -15,9 +15,11 @@ use zerocopy::FromBytes;
 use super::Slot;
 use crate::aliases::first_choice;
 use crate::lookup::{port_key, port_tuple};
+use crate::queries::Id;
 use crate::record::{Flow, Key, Kind, Record, Tuple, Way};
 use crate::table::Place;
 use crate::tcp::{Phase, Segment};
+use crate::timeouts::is_query_port;
 use crate::{Context, Policy, rewrite};
 
 /// Where a packet's flow is likely to be. A wrong guess costs time, and nothing else.
@@ -266,6 +268,11 @@ impl Slot {
                 }
                 if protocol == Protocol::Udp && record.counts_queries() {
                     // Each packet may change how long the flow lasts, or end it.
+                    return None;
+                }
+                let port = record.flow.server().port();
+                if protocol == Protocol::Udp && is_query_port(port) && Id::of(payload, port).is_some() {
+                    // Only a lookup may carry a query.
                     return None;
                 }
                 record.renew(protocol, way, now_ns, &cx.policy.waits);

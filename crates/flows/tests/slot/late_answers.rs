@@ -33,7 +33,7 @@ fn ask(
     (first..first + 400 * seconds).filter_map(query).collect()
 }
 
-/// An owner holds a port down towards its resolver for two minutes. A successor waits only for `dns_ntp`, which is 5 s.
+/// An owner holds a port down towards its resolver for two minutes. A successor waits only for `dns_ntp`, which is 10 s.
 #[test]
 fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
     let config = shipped();
@@ -48,7 +48,7 @@ fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
             // Other UDP is refused for so much longer.
             successor.wait(config.timeouts.udp - config.timeouts.dns_ntp);
         }
-        assert!(old.len() >= 39_000 && ask(udp, &mut successor, 200_000, 8).len() >= 1200);
+        assert!(old.len() >= 39_000 && ask(udp, &mut successor, 200_000, 13).len() >= 1200);
         for port in old {
             assert_ne!(successor.send(Outside, &udp(RESOLVER, port)).0, Verdict::Forward(Tenants));
         }
@@ -80,7 +80,7 @@ fn nor_after_two_deaths() {
         let config = shipped();
         let old = ask(udp, &mut Tier::new(&config), 0, 30);
         let mut successor = Tier::nth_successor(2, &config);
-        ask(udp, &mut successor, 200_000, 10);
+        ask(udp, &mut successor, 200_000, 15);
         assert_eq!(successor.delivers(RESOLVER, &old[old.len() - 400..]), 0);
     }
 }

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::{Discard, Verdict};
+use ferry_flows::{Discard, Start, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
 use ferry_wire::packet::build::Transport;
+use ferry_wire::table::{Change, RoutingTable};
 
 use crate::moving::moved;
 use crate::tier::*;
@@ -24,17 +25,9 @@ fn with_defaults(slots: u32) -> Config {
 }
 
 #[test]
-fn a_flow_lasts_by_whether_it_waits_is_answered_or_streams_wherever_it_has_moved() {
-    for (dialogue, lasts_s) in [
-        ("q", 30),
-        ("qa", 5),
-        ("qqa", 30),
-        ("qqaa", 5),
-        ("qaqa", 5),
-        ("qaqaqa", 120),
-        ("qaaa", 120),
-        ("qqaqaqa", 120),
-    ] {
+fn a_lookup_has_one_lifetime_whether_it_waits_is_answered_or_streams_wherever_it_has_moved() {
+    let lasts_s = 10;
+    for dialogue in ["q", "qa", "qqa", "qqaa", "qaqa", "qaqaqa", "qaaa", "qqaqaqa"] {
         for is_in_time in [true, false] {
             let (mut tier, mut port) = (Tier::new(&with_defaults(1)), TENANT);
             for turn in dialogue.chars() {
@@ -223,7 +216,10 @@ fn a_flow_on_a_reused_port_gets_the_answers_to_all_its_queries_but_one_with_an_e
         (0..2)
             .for_each(|_| _ = tier.forwards(Outside, &datagram(RESOLVER, port, &dns(60_000, true)), Tenants));
     }
-    tier.wait(SECOND * 110);
+    for _ in 0..22 {
+        tier.wait(SECOND * 5);
+        assert_eq!(tier.maps(&datagram(TENANT, RESOLVER, &dns(60_000, false))), port);
+    }
     tier.forwards(Outside, &datagram(RESOLVER, port, &dns(earlier, true)), Tenants);
 }
 
@@ -232,8 +228,8 @@ fn at_any_other_port_a_flow_ends_early_only_if_it_is_nothing_but_dns_and_all_is_
     // A capital is a query and its small letter the answer. `X` and `x` are not DNS.
     for (dialogue, lasts_s) in [
         ("A", 120),
-        ("Aa", 5),
-        ("ABba", 5),
+        ("Aa", 10),
+        ("ABba", 10),
         ("ABa", 120),
         ("Ab", 120),
         ("Aaa", 120),
@@ -275,7 +271,7 @@ fn after_a_death_a_server_that_goes_on_sending_keeps_no_real_query_out_and_reach
             tier.send(Outside, &other_udp(server, end([203, 0, 113, 1], 1536)));
             tier.wait(SECOND * 4);
             let query = datagram(nth(TENANT, n.into()), server, &message(n, false));
-            if n == 0 {
+            if n < 2 {
                 tier.answers(Tenants, &query, Discard::Quarantine);
                 continue;
             }
@@ -344,68 +340,123 @@ fn a_server_that_streams_after_a_lookup_has_ended_reaches_no_later_client() {
     }
 }
 
-/// A tenant's socket and a VIP's client have this dialogue. Gives the successor of an owner that dies so much later.
-fn successor_after(dialogue: &str, lives_on: Duration) -> Tier {
-    let (mut tier, mut port) = (Tier::new(&with_defaults(1)), TENANT);
+/// How long the flows of a tenant's socket and of a VIP's client can outlast the client's last packet, after this dialogue.
+/// Each letter is a second: a query, an answer, or other UDP from the client or from the server.
+fn lifetime_after(dialogue: &str) -> Duration {
+    let (mut tier, mut port, mut asked_at) = (Tier::new(&with_defaults(1)), TENANT, ferry_wire::Time::ZERO);
     for turn in dialogue.chars() {
-        if turn == 'q' {
-            port = tier.maps(&udp(TENANT, RESOLVER));
-            tier.balances(&udp(CLIENT, DNS));
-        } else {
-            tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
-            tier.forwards(Backends, &datagram(BACKEND, CLIENT, &dns(1, true)), Outside);
-        }
-    }
-    let report = tier.cx.lasting_queries.take_report(tier.cx.now + lives_on, 100);
-    let mut successor = Tier::successor(&with_defaults(1));
-    successor.slots[0].note_lost_queries(&Vec::from_iter(report.iter().map(|it| it.digest)), &successor.cx);
-    moved(successor, &with_defaults(1), Duration::ZERO)
-}
-
-#[test]
-fn a_socket_whose_flow_outlasts_the_quarantine_has_an_error_before_it_gets_another_port() {
-    for (dialogue, silent_s, is_live) in
-        [("qaqaqaq", 6, true), ("qaqaqa", 119, true), ("q", 29, true), ("qa", 6, false), ("qaqa", 6, false)]
-    {
-        let mut successor = successor_after(dialogue, SECOND);
-        successor.wait(SECOND * silent_s);
-        successor.maps(&udp(nth(TENANT, 1), RESOLVER));
-        for _ in 0..2 * usize::from(is_live) {
-            successor.answers(Tenants, &udp(TENANT, RESOLVER), Discard::Quarantine);
-            successor.answers(Outside, &udp(CLIENT, DNS), Discard::Quarantine);
-            successor.wait(SECOND / 2);
-        }
-        successor.maps(&udp(TENANT, RESOLVER));
-        successor.balances(&udp(CLIENT, DNS));
-    }
-}
-
-#[test]
-fn a_busy_socket_is_reported_twice_a_minute_and_always_for_longer_than_it_lasts() {
-    let (mut tier, mut reports, mut until_s) = (Tier::new(&with_defaults(1)), 0, 0);
-    for second in 0..600 {
-        let port = tier.maps(&udp(TENANT, RESOLVER));
         tier.wait(SECOND);
-        for flow in tier.cx.lasting_queries.take_report(tier.cx.now, 100) {
-            (reports, until_s) = (reports + 1, second + 1 + flow.lasts_s);
+        let data = if "qa".contains(turn) { dns(1, turn == 'a') } else { b"odd".into() };
+        if "qX".contains(turn) {
+            (port, asked_at) = (tier.maps(&datagram(TENANT, RESOLVER, &data)), tier.cx.now);
+            tier.balances(&datagram(CLIENT, DNS, &data));
+        } else {
+            tier.forwards(Outside, &datagram(RESOLVER, port, &data), Tenants);
+            tier.forwards(Backends, &datagram(BACKEND, CLIENT, &data), Outside);
         }
-        assert!(until_s >= second + if second < 2 { 30 } else { 120 }, "at {second} s");
-        tier.forwards(Outside, &udp(RESOLVER, port), Tenants);
     }
-    assert!(reports <= 22, "{reports}");
+    while tier.counts().0 > 0 {
+        tier.wait(SECOND / 10);
+        tier.expire();
+    }
+    tier.cx.now - asked_at
 }
 
-// Known issue: journal/bugs/dns-socket-remapped.md
 #[test]
-#[should_panic(expected = "it was remapped")]
-fn nor_is_a_socket_remapped_whose_owner_died_before_it_could_report_it() {
-    let mut successor = successor_after("q", Duration::ZERO);
-    successor.wait(SECOND * 6);
-    assert_ne!(
-        successor.send(Tenants, &udp(TENANT, RESOLVER)).0,
-        Verdict::Forward(Outside),
-        "it was remapped"
-    );
+fn no_flow_that_has_carried_a_query_outlasts_a_successors_quarantine() {
+    let mut successor = Tier::successor(&with_defaults(1));
+    let mut quarantine = Duration::ZERO;
+    while successor.send(Tenants, &udp(TENANT, RESOLVER)).0 != Verdict::Forward(Outside) {
+        successor.answers(Outside, &udp(CLIENT, DNS), Discard::Quarantine);
+        successor.wait(SECOND / 10);
+        quarantine += SECOND / 10;
+    }
+    for dialogue in ["q", "qa", "qaqaqaq", "qaqaqaqa", "qaaaaaaa", "qx", "qaX", "qXxXxXx", "qXq"] {
+        assert_eq!(lifetime_after(dialogue), quarantine, "it was remapped after {dialogue}");
+    }
+}
+
+#[test]
+fn other_udp_at_port_53_carries_no_query_and_becomes_a_lookup_only_by_two_in_a_row() {
+    for (side, client, server) in [(Tenants, TENANT, RESOLVER), (Outside, CLIENT, DNS)] {
+        let (mut tier, exit) =
+            (Tier::new(&with_defaults(1)), if side == Tenants { Outside } else { Backends });
+        let passes = |tier: &mut Tier, packet: Vec<u8>| {
+            let seen = tier.forwards(side, &packet, exit);
+            (seen.source, seen.destination)
+        };
+        let mapping = passes(&mut tier, other_udp(client, server));
+        for _ in 0..2 {
+            tier.answers(side, &udp(client, server), Discard::NoFlow);
+            tier.wait(SECOND * 119);
+            tier = moved(tier, &with_defaults(1), Duration::ZERO);
+            assert_eq!(passes(&mut tier, other_udp(client, server)), mapping);
+        }
+        tier.answers(side, &udp(client, server), Discard::NoFlow);
+        assert_eq!(passes(&mut tier, udp(client, server)), mapping);
+        tier.wait(SECOND * 10);
+        tier.expire();
+        assert_eq!(tier.counts(), (0, 0));
+    }
+}
+
+/// The dead owner had a tunnel from the same socket.
+#[test]
+fn a_lookup_takes_no_other_udp_past_that_ones_quarantine() {
+    for (silence_s, passes) in [(119, false), (120, true)] {
+        let mut successor = Tier::successor(&with_defaults(1));
+        successor.wait(SECOND * silence_s);
+        for (side, client, server) in [(Tenants, TENANT, RESOLVER), (Outside, CLIENT, DNS)] {
+            let exit @ Verdict::Forward(_) = successor.send(side, &udp(client, server)).0 else { panic!() };
+            let expected = if passes { exit } else { Verdict::Reply(side, Discard::Quarantine) };
+            assert_eq!(successor.send(side, &other_udp(client, server)).0, expected);
+        }
+    }
+}
+
+/// Its lookups last for up to two minutes.
+#[test]
+fn a_successor_allows_for_a_worker_of_format_8_until_its_lookups_must_have_ended_or_been_renewed() {
+    let config = with_defaults(1);
+    let mut table = table_after(8, &[&config]);
+    table.slots[0].epoch = RoutingTable::FIRST_EPOCH;
+    let refuses_for_two_minutes = |table: &RoutingTable| {
+        let start = Start::Inherited { deaths: 1, longest: table.longest, order_unused_for: Duration::MAX };
+        let mut successor = Tier::following(start, table);
+        successor.wait(SECOND * 120 - MILLISECOND);
+        successor.answers(Tenants, &udp(TENANT, RESOLVER), Discard::Quarantine);
+        successor.answers(Outside, &udp(CLIENT, DNS), Discard::Quarantine);
+        successor.wait(MILLISECOND);
+        successor.maps(&udp(TENANT, RESOLVER));
+    };
+    refuses_for_two_minutes(&table);
+
+    let mut owner = Tier::following(Start::Fresh, &table);
+    owner.expire();
+    table.apply(&Change::Finalized { format: 9 });
+    refuses_for_two_minutes(&table);
+    let mut owner = moved(owner, &config, Duration::ZERO);
+    for (wait_s, must_wait) in [(119, true), (1, false)] {
+        owner.wait(SECOND * wait_s);
+        owner.expire();
+        assert_eq!(owner.slots[0].seek_lowered_timeouts(0, &owner.cx).is_some(), must_wait);
+    }
+    table.apply(&Change::TimeoutsFell);
+    assert_eq!(table.longest.dns_ntp, SECOND * 10);
+}
+
+/// A worker of format 8 gives a busy socket's flow the timeout of other UDP.
+#[test]
+fn a_lookup_that_had_a_longer_timeout_loses_it_with_its_next_query() {
+    let mut long = with_defaults(1);
+    long.timeouts.dns_ntp = long.timeouts.udp;
+    let mut tier = Tier::new(&long);
+    let port = tier.maps(&udp(TENANT, RESOLVER));
+    let mut tier = moved(tier, &with_defaults(1), Duration::ZERO);
+    tier.wait(SECOND * 119);
+    assert_eq!(tier.maps(&udp(TENANT, RESOLVER)), port);
+    tier.wait(SECOND * 10);
+    tier.answers(Outside, &udp(RESOLVER, port), Discard::NoFlow);
 }
 
 const OTHER_DNS: SocketAddrV4 = end([192, 0, 2, 2], 53);
@@ -417,12 +468,12 @@ fn two_dns_vips(slots: u32) -> Config {
     config
 }
 
-/// A tier in which the client's lookup at `DNS` was answered 9 s ago.
+/// A tier in which the client's lookup at `DNS` ended 4 s ago.
 fn after_a_lookup(config: &Config) -> Tier {
     let mut tier = Tier::new(config);
     tier.balances(&udp(CLIENT, DNS));
     tier.forwards(Backends, &datagram(BACKEND, CLIENT, &dns(1, true)), Outside);
-    tier.wait(SECOND * 9);
+    tier.wait(SECOND * 14);
     tier.expire();
     tier
 }
@@ -496,7 +547,7 @@ fn so_it_does_the_other_exchanges_of_dns_and_they_end_as_soon() {
         tier.wait(SECOND * 15);
         let port = tier.maps(&datagram(TENANT, server, &query));
         tier.forwards(Outside, &datagram(server, port, &answer), Tenants);
-        tier.wait(SECOND * 6);
+        tier.wait(SECOND * 10);
         tier.expire();
         assert_eq!(tier.counts().0, 0);
     }
@@ -542,7 +593,7 @@ fn a_public_port_that_asks_two_vips_in_turn_gets_nothing_of_the_other_ones() {
             assert_eq!(ask(&mut tier, vip, id), Some(HAIRPINNED));
             assert!(!backend_passes(&mut tier, &dns(id - 1, true)));
             assert!(backend_passes(&mut tier, &dns(id, true)));
-            tier.wait(SECOND * 9);
+            tier.wait(SECOND * 14);
             if is_swept {
                 tier.expire();
             }

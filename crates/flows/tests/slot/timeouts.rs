@@ -41,24 +41,20 @@ fn open_flows_keep_the_longest_timeout_that_they_have_had() {
 }
 
 #[test]
-fn dns_and_ntp_soon_time_out_and_either_end_renews_them() {
-    let mut tier = Tier::new(&config(1));
+fn dns_and_ntp_soon_time_out_and_only_the_client_renews_them() {
+    let (mut tier, timeout) = (Tier::new(&config(1)), Timeouts::default().dns_ntp);
     for port in [53, 123] {
         let server = end([198, 51, 100, 1], port);
         let mapping = tier.maps(&udp(TENANT, server));
         for _ in 0..3 {
-            tier.wait(Timeouts::default().dns_ntp - MILLISECOND);
+            tier.wait(timeout - MILLISECOND);
             tier.forwards(Outside, &udp(server, mapping), Tenants);
+            assert_eq!(tier.maps(&udp(TENANT, server)), mapping);
         }
-        assert_eq!(tier.maps(&udp(TENANT, server)), mapping);
-        // That flow has become a stream. This one is complete.
-        let answered = tier.maps(&udp(nth(TENANT, 1), server));
-        tier.forwards(Outside, &udp(server, answered), Tenants);
-        let Timeouts { dns_ntp, udp: stream, .. } = Timeouts::default();
-        for (wait, mapping) in [(dns_ntp, answered), (stream - dns_ntp, mapping)] {
-            tier.wait(wait);
-            tier.answers(Outside, &udp(server, mapping), Discard::NoFlow);
-        }
+        tier.wait(timeout - MILLISECOND);
+        tier.forwards(Outside, &udp(server, mapping), Tenants);
+        tier.wait(MILLISECOND);
+        tier.answers(Outside, &udp(server, mapping), Discard::NoFlow);
     }
 }
 
@@ -76,12 +72,12 @@ fn an_echo_reply_renews_its_flow_too() {
 }
 
 #[test]
-fn a_successor_takes_dns_after_five_seconds_though_another_resolver_goes_on_sending() {
+fn a_successor_takes_dns_after_ten_seconds_though_another_resolver_goes_on_sending() {
     let (resolver, vip) = (end([198, 51, 100, 1], 53), end([192, 0, 2, 1], 53));
     let mut config = config(1);
     config.vips[0].address = vip.into();
     let mut successor = Tier::successor(&config);
-    for _ in 0..5 {
+    for _ in 0..10 {
         successor.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
         successor.answers(Outside, &udp(CLIENT, vip), Discard::Quarantine);
         successor.answers(

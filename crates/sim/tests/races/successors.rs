@@ -32,21 +32,21 @@ fn expect_reset(script: &mut Script, flow: usize, switch: u16) {
     assert!(refused(script.wait(ms(50))) > before, "there is no reset\n{}", script.world.transcript);
 }
 
-/// The second time the leader dies too.
+/// Its owner dies just after its last query, and the second time the leader does too. It asks again while its flow would
+/// still be live, or just after. The checker objects to a new port for a live flow.
 #[test]
 fn a_socket_that_has_made_many_lookups_is_not_remapped_by_a_failover() {
-    for dead in [&[A][..], &[A, LEADER]] {
+    for (dead, silence_s) in [&[A][..], &[A, LEADER]].into_iter().flat_map(|it| [(it, 9), (it, 22)]) {
         let mut setup = Setup::plain(1);
-        (setup.config.timeouts.udp, setup.config.timeouts.dns_ntp) = (s(30), s(2));
+        (setup.config.timeouts.udp, setup.config.timeouts.dns_ntp) = (s(30), s(10));
         let mut script = Script::silent(setup, 0);
         let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
         (0..4).for_each(|_| script.wait(ms(10)).world.traffic.talk_both_ways(flow));
-        script.wait(ms(200)).now(dead, Harm::Crash, FOR_GOOD).wait(s(15));
-        for _ in 0..2 {
-            script.world.traffic.talk(flow, CLIENT);
-            script.wait(s(2));
-            assert_eq!(script.counter(B, "refused_total") + script.counter(C, "refused_total"), 1);
-        }
+        script.wait(ms(10)).now(dead, Harm::Crash, FOR_GOOD).wait(s(silence_s));
+        script.world.traffic.talk(flow, CLIENT);
+        script.wait(s(2));
+        let refused = script.counter(B, "refused_total") + script.counter(C, "refused_total");
+        assert_eq!(refused, u64::from(silence_s < 10));
         script.end();
     }
 }

@@ -1,0 +1,47 @@
+//! Keeps lookups and other UDP apart at the ports of DNS and NTP.
+//!
+//! A successor admits a query once `timeouts.dns_ntp` has passed, and cannot tell it from a new socket's first. So no query
+//! may pass on a flow that lasts longer, and nothing else may use a lookup to get round its own, longer quarantine.
+
+use super::Slot;
+use crate::queries::Queries;
+use crate::record::Key;
+use crate::table::Place;
+use crate::timeouts::Class;
+use crate::{Context, Discard};
+
+impl Slot {
+    /// For a datagram or an echo that the flow at `place` is about to carry.
+    pub(super) fn check_kind(
+        &mut self,
+        place: Place,
+        key: &Key,
+        datagram: &[u8],
+        now_ns: u64,
+        cx: &Context,
+    ) -> Result<(), Discard> {
+        if !key.way.is_from_client() || key.class() != Class::DnsNtp {
+            return Ok(());
+        }
+        let (record, opening) = (self.table.get(place), Queries::opening(key, datagram));
+        match (record.is_lookup(), opening.is_lookup()) {
+            (true, false) => {
+                let class = self.quarantine.class_of(key, false, &cx.policy);
+                let heard_ns = self.heard_before_ns(class, now_ns, cx);
+                let may_be_lost = self.may_be_orphan(key, class, heard_ns, &cx.policy)
+                    && !self.lets_in(key, class, heard_ns, now_ns, cx);
+                if may_be_lost { Err(Discard::Quarantine) } else { Ok(()) }
+            }
+            // Any packet of a VPN may look like a query by chance. Two in a row show a resolver.
+            (false, true) if record.tcp.queries() == Queries::ONE_REFUSED => {
+                self.table.update(place, |record| record.tcp.set_queries(opening.after_other_udp()));
+                Ok(())
+            }
+            (false, true) => {
+                self.table.update(place, |record| record.tcp.set_queries(Queries::ONE_REFUSED));
+                Err(Discard::NoFlow)
+            }
+            _ => Ok(()),
+        }
+    }
+}
