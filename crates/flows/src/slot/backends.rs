@@ -12,6 +12,7 @@ use ferry_wire::config::{Affinity, BackendId, FIRST_PORT};
 use ferry_wire::packet::{Protocol, icmp};
 
 use super::Slot;
+use super::quarantine::service_port;
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::context::Stage;
@@ -48,6 +49,8 @@ impl Slot {
     ///
     /// A client that came through the NAT has few other ports. So its query keeps its own, if its identifier tells its answer
     /// from the other VIP's.
+    ///
+    /// A successor knows of no earlier lookup, so it passes over a backend that may still answer one for another VIP.
     pub(super) fn choose_backend(
         &mut self,
         key: &Key,
@@ -67,9 +70,16 @@ impl Slot {
         let best_of = |usable: &dyn Fn(SocketAddr) -> bool| {
             balance::choose(&service.candidates, service.hashed_part(connection), &hasher, usable)
         };
+        let heard_ns = self.heard_before_ns(key.class(), now_ns, cx);
+        let is_trusted = |backend| {
+            key.kind != Kind::BalancedUdp
+                || self.quarantine.trusts(service_port(network, backend), vip.address, heard_ns, &cx.policy)
+        };
         let best = |usable: &dyn Fn(SocketAddr) -> bool| match service.affinity {
-            Affinity::None => best_of(usable),
-            Affinity::ClientIp => best_of(&|_| true).filter(|&backend| usable(backend)),
+            Affinity::None => best_of(&|backend| usable(backend) && is_trusted(backend)),
+            Affinity::ClientIp => {
+                best_of(&|_| true).filter(|&backend| usable(backend) && is_trusted(backend))
+            }
         };
         let is_free = |backend, query_id, gives_way: fn(&Record) -> bool| {
             let flow = to(self.aliases().of(backend, &hasher));
@@ -86,7 +96,8 @@ impl Slot {
             best(&|it| is_free(it, Some(id), |_| false))
                 .inspect(|_| opening.set_queries(queries.on_reused_port()))
         });
-        let backend = unchanged.or_else(|| best(&|_| true)).ok_or(Discard::NoBackend)?;
+        let why_none = || if best_of(&|_| true).is_some() { Discard::Quarantine } else { Discard::NoBackend };
+        let backend = unchanged.or_else(|| best(&|_| true)).ok_or_else(why_none)?;
         let mut flow = to(self.ports.aliases.pin(backend, &hasher));
         if unchanged.is_none() {
             // A lost flow's client must not go on with its backend under another port.

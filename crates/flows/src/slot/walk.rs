@@ -9,7 +9,7 @@ use ferry_wire::packet::Protocol;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Cause, Conflict, Ends, FlowState, Purpose, Step, Wanted};
 
-use super::{Slot, has_successors_port};
+use super::{Slot, would_surprise_successor};
 use crate::aliases::Aliases;
 use crate::pool::Pool;
 use crate::record::Record;
@@ -86,7 +86,7 @@ impl Slot {
     }
 
     /// Takes one step of a search, begun `from` 0, for what still has a longer timeout than a new UDP flow or echo would
-    /// get, or a port that a successor would take too early. Gives where to go on, unless there is nothing. It does not go past what it finds.
+    /// get, or a port or a backend that a successor would take too early. Gives where to go on, unless there is nothing. It does not go past what it finds.
     pub fn seek_lowered_timeouts(&self, from: u32, cx: &Context) -> Option<u32> {
         let (idle, watermark_ns) = (&cx.policy.waits.idle, cx.watermark_ns(self.clock.read_ns(cx.now)));
         if self.quarantine.allows_for_longer(idle, watermark_ns)
@@ -99,7 +99,7 @@ impl Slot {
             let class = record.flow.client_key().class();
             class != Class::Tcp && { record.timeout }
                 > record.idle_timeout(record.flow.kind.protocol(), &cx.policy.waits)
-                || has_successors_port(&record.flow, self.id, self.deaths, &cx.policy)
+                || would_surprise_successor(&record.flow, self.aliases(), self.id, self.deaths, &cx.policy)
         };
         places.find(|&place| is_longer(self.table.get(place))).map(|place| place.chunk() as u32).or(next)
     }

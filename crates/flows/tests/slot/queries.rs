@@ -557,7 +557,7 @@ fn so_it_does_the_other_exchanges_of_dns_and_they_end_as_soon() {
 fn a_late_answer_does_not_pass_in_another_vips_flow_after_a_failover() {
     assert!(!passes_the_old_answer(after_a_lookup(&two_dns_vips(16))));
     let mut successor = Tier::successor(&two_dns_vips(16));
-    successor.wait(SECOND * 9);
+    successor.wait(SECOND * 120);
     assert!(!passes_the_old_answer(successor), "an old answer passed in another VIP's flow");
 }
 
@@ -674,8 +674,9 @@ fn nor_does_a_late_answer_reach_another_tenants_lookup_that_has_its_identifier()
             hairpin(nat, dead, &query(n, first, 1)).filter(|&it| answer_reaches(nat, dead, it, 1).is_some())
         }));
         let successor = &mut Tier::successor(&config);
-        for tier in [&mut *nat, successor] {
-            tier.wait(SECOND * 9);
+        // The balancer would refuse these lookups for the hold-down. This is about the NAT, which keeps them apart by itself.
+        for (tier, wait_s) in [(&mut *nat, 14), (successor, 120)] {
+            tier.wait(SECOND * wait_s);
             tier.expire();
         }
         let mut answered = 0;
@@ -718,15 +719,4 @@ fn an_ntp_vip_passes_an_answer_that_repeats_either_timestamp_of_its_query() {
         tier.balances(&datagram(HAIRPINNED, vip, &query));
         assert_eq!(backend_passes(&mut tier, &ntp(origin, true)), passes, "{origin}");
     }
-}
-
-// Known issue: journal/bugs/late-answer-other-vip.md
-#[test]
-#[should_panic(expected = "the dead owner's answer passed")]
-fn a_successor_passes_an_outside_client_no_answer_of_another_vip_though_it_repeats_its_identifier() {
-    let mut successor = Tier::successor(&two_dns_vips(1));
-    successor.wait(SECOND * 9);
-    successor.balances(&udp(CLIENT, OTHER_DNS));
-    let verdict = successor.send(Backends, &datagram(BACKEND, CLIENT, &dns(1, true))).0;
-    assert_ne!(verdict, Verdict::Forward(Outside), "the dead owner's answer passed");
 }

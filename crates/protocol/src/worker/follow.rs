@@ -33,6 +33,9 @@ impl Life<'_> {
             state.egress.configure(config, state.timing.payload_bytes);
             self.follow_hand_overs();
         }
+        if changed.members {
+            self.state.cx.policy.follow_failovers(self.membership.table());
+        }
         if changed.config || changed.members {
             self.state.fabric.follow(self.now, NodeId::Worker(self.state.me.worker), self.membership.table());
         }

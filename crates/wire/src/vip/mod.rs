@@ -2,6 +2,7 @@
 
 mod announce;
 mod edit;
+mod former_backends;
 mod former_ports;
 mod former_protocols;
 mod name;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 pub use self::edit::{Patch, VipEdit, VipRemoval, apply_patch};
+pub use self::former_backends::FormerBackends;
 pub use self::former_ports::{FormerPort, PortRole};
 pub use self::name::VipName;
 pub use self::ranks::KeptRanks;
