@@ -3,7 +3,7 @@ status = "limit"
 severity = "medium"
 breaks = ["B16"]
 when = "An instance dies."
-effect = "Its share of new UDP flows is refused for one idle timeout: 5 s for DNS, and up to two minutes otherwise."
+effect = "Its share of new UDP flows is refused for one idle timeout: 10 s for DNS, and up to two minutes otherwise."
 remedy = "Drain an instance before you stop it."
 +++
 

@@ -11,35 +11,35 @@ def dns_after_a_death(t):
     """Kills an instance, and tries a new query every 5 ms. Returns when refusals came, in seconds since."""
     t.signal("KILL", "instance-0")
     began = now()
-    for n in range(1, 2000):
+    for n in range(1, 3000):
         t.send(TENANTS, udp(tenant(n), DNS, message(53, n)))
         sleep(0.005)
     return [s.at - began for s in t.seen if s.proto == ICMP]
 
 
-@case("quarantine", "D43 D49", 15, load=SLEEPS)
+@case("quarantine", "D43 D49", 20, load=SLEEPS)
 def quarantine():
-    """Heirs come within 5 s, and refuse DNS for 5 s and a little."""
+    """Heirs come within 5 s, and refuse DNS for 10 s and a little."""
     with Tier() as t:
         first, *_, last = dns_after_a_death(t)
         expect(first < 5, f"heirs came after {first:.2f} s", "D43")
-        expect(4.9 < last - first < 5.2, f"they refused DNS for {last - first:.2f} s", "D49")
+        expect(9.9 < last - first < 10.2, f"they refused DNS for {last - first:.2f} s", "D49")
 
 
-@case("quarantine:amid-scales", "D49", 15, "long-quarantine")
+@case("quarantine:amid-scales", "D49", 20, "long-quarantine")
 def quarantine_amid_scales():
     """The same while the other three instances scale to two and back without a pause."""
     with Tier(instances=4, spares=0) as t, t.meanwhile(lambda n: t.ferry(f"scale {2 + n % 2} --force") if n else sleep(3), 0):
         first, *_, last = dns_after_a_death(t)
-        expect(4.9 < last - first < 5.2, f"they refused DNS for {last - first:.2f} s")
+        expect(9.9 < last - first < 10.2, f"they refused DNS for {last - first:.2f} s")
 
 
-@case("empty-tier-refuses", "B16", 15, "udp-after-death", SLEEPS)
+@case("empty-tier-refuses", "B16", 20, "udp-after-death", SLEEPS)
 def empty_tier_refuses():
     """New connections are refused only while capacity is short. An heir's quarantine breaks this."""
     with Tier() as t:
         refusals = dns_after_a_death(t)
-        expect(not refusals, f"after a death, a tier with no flows refused {len(refusals)} of 2,000 new ones")
+        expect(not refusals, f"after a death, a tier with no flows refused {len(refusals)} of 3,000 new ones")
 
 
 @case("heir-reflects", "D23", 20, "heir-reflects")
@@ -96,10 +96,10 @@ def heir_classes():
             expect(refused < lives[kind] + 0.4, text, "D49")
 
 
-@case("dns-socket", "B13", 20, "dns-socket-remapped")
-@case("dns-socket:with-leader", "B13", 25, "dns-socket-remapped", with_leader=True)
+@case("dns-socket", "B13", 25, "dns-socket-remapped")
+@case("dns-socket:with-leader", "B13", 30, "dns-socket-remapped", with_leader=True)
 def dns_socket(with_leader: bool = False) -> None:
-    """A socket that has made many lookups gets an error before another port, though it is silent through the quarantine."""
+    """A socket that has made many lookups gets an error, and no other port, for as long as its flow could have lived."""
     question = bytes([0, 1, 0, 0, 0, 0, 0, 0, 0, 0, 1, 0, 1])
     query, answer = b"\0\1\1\0" + question, b"\0\1\x81\0" + question
 
@@ -114,11 +114,10 @@ def dns_socket(with_leader: bool = False) -> None:
         leaders = [it for it in COORDINATORS if with_leader and t.metric(it, r"ferry_\w*_leading")]
         require(len(leaders) == with_leader, f"these lead: {leaders}")
         t.signal("KILL", "instance-0", *leaders)
-        sleep(18 if with_leader else 12)
-        require(look_up(range(1001, 1501)) == 500, "new sockets are still refused")
+        sleep(9)
         remapped = look_up(old)
         expect(remapped == 0, f"{remapped} of 500 sockets got another port with no error")
-        sleep(1.5)
+        sleep(14 if with_leader else 8)
         served = look_up(old)
         expect(served == 500, f"{served} of 500 were served when they tried again")
 
@@ -158,7 +157,7 @@ def tunnel_returns() -> None:
 @case("late-dns:two-deaths", "B7", 20, "late-dns", before=16000, after=16000, wait=10.5, deaths=2)
 def late_dns(before, after, wait=8.5, deaths=1):
     """Slow answers to a dead owner's queries reach no other client."""
-    with Tier(instances=1 + deaths) as t:
+    with Tier('timeouts = { dns_ntp = "5s" }', instances=1 + deaths) as t:
         old = t.ask(range(1, 1 + before), DNS)
         for n in range(deaths):
             sleep(1.5 * n)
@@ -304,7 +303,7 @@ def late_switch_remap(remote, cut):
         for _ in range(seconds):
             t.ask(range(1, 101), remote, wait=1)
 
-    with Tier() as t:
+    with Tier('timeouts = { dns_ntp = "5s" }') as t:
         t.hop.markers_by = 2
         talk(2)
         with cut_from_coordinators(t, "switch-0"):

@@ -167,8 +167,8 @@ def rack() -> None:
     expect(codes == [0, 0] and fleet.become_ready(*nodes), f"forget exits with {codes}; the rack must rejoin", "D55")
     sleep(15)
     record = fleet.finish()
-    refused, asked = record.refusals(lost + 45, noticed, "dns")
-    expect(refused == 0, f"from 45 s after the rack was lost, {refused} of {asked} DNS queries were refused", "D94")
+    refused, asked = record.refusals(lost + 50, noticed, "dns")
+    expect(refused == 0, f"from 50 s after the rack was lost, {refused} of {asked} DNS queries were refused", "D94")
     record.expect_no_reset("D44", but_on=instances)
     record.expect_no_loss("B12", but_by=[Blow(lost, FAILOVER_SECONDS)])
 

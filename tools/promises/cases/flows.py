@@ -44,7 +44,7 @@ def timeouts():
 
     with Tier(settings) as t, t.rescaling():
         life("udp", 6, lambda: t.ask(range(1, 101)), lambda n, public: udp(SERVER, public, n))
-        life("unanswered dns", 6, lambda: t.ask(range(701, 801), DNS), answer_of(DNS))
+        life("unanswered dns", 3, lambda: t.ask(range(701, 801), DNS), answer_of(DNS))
         life("dns", 3, lambda: answered(range(101, 201), DNS), answer_of(DNS))
         life("ntp", 3, lambda: answered(range(601, 701), ntp), answer_of(ntp))
         life("other udp at 53", 6, lambda: answered(range(801, 901), DNS, True), lambda n, public: udp(DNS, public, n))
@@ -72,7 +72,7 @@ def lowered():
     with Tier('timeouts = { udp = "12s" }') as t:
         old = t.ask(range(1, 201))
         code, said = t.configure(
-            t.config().replace('udp = "12s"', 'udp = "2s"').replace('dns_ntp = "5s"', 'dns_ntp = "2s"')
+            t.config().replace('udp = "12s"', 'udp = "2s"').replace('dns_ntp = "10s"', 'dns_ntp = "2s"')
         )
         expect(code == 0, f"the timeout is lowered from 12 s to 2: {said}", "D7")
         with t.rescaling():
@@ -90,13 +90,16 @@ def lowered():
         expect(not remapped and len(again) < 200, f"9 s after a death, {len(again)} pass, and {remapped} are remapped")
 
 
+LONG_LOOKUPS = 'timeouts = { dns_ntp = "20s" }'
+
+
 @case("listener", "B6 D6", 15, "listener-remap", SLEEPS, settings='timeouts = { udp = "4s" }', turns=14)
 @case("listener:defaults", "B6 D6", 135, "listener-remap", SLEEPS, settings="", turns=250)
-@case("listener:dns", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=DNS)
-@case("listener:ntp", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=(DNS[0], 123))
+@case("listener:dns", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings=LONG_LOOKUPS, turns=20, remote=DNS)
+@case("listener:ntp", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings=LONG_LOOKUPS, turns=20, remote=(DNS[0], 123))
 @case("listener:plain", "B6 D5 D6", 15, "listener-remap", SLEEPS, settings="", turns=20, remote=DNS, plain=True)
 def listener(settings, turns, remote=SERVER, plain=False):
-    """A UDP flow whose server goes on sending is not cut, and keeps its mapping."""
+    """A UDP flow whose server goes on sending is not cut, and keeps its mapping. A lookup does within `dns_ntp`."""
     with Tier(settings) as t:
         flows = t.ask(range(1, 101), remote, plain)
         balanced = t.burst(OUTSIDE, (udp((f"11.0.0.{n}", 9), VIP) for n in range(100)))

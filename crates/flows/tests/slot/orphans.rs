@@ -294,12 +294,10 @@ fn forged_orphans_do_not_fill_a_successors_memory() {
 
 #[test]
 fn a_flow_that_only_its_server_keeps_busy_keeps_its_port_though_that_server_is_on_port_53() {
-    for udp in [udp, other_udp] {
-        let (mut tier, server) = (Tier::new(&config(1)), end([198, 51, 100, 1], 53));
-        let port = tier.maps(&udp(TENANT, server));
-        stream(&mut tier, Outside, &udp(server, port));
-        assert_eq!(tier.maps(&udp(TENANT, server)), port, "a busy flow was remapped");
-    }
+    let (mut tier, server) = (Tier::new(&config(1)), end([198, 51, 100, 1], 53));
+    let port = tier.maps(&other_udp(TENANT, server));
+    stream(&mut tier, Outside, &other_udp(server, port));
+    assert_eq!(tier.maps(&other_udp(TENANT, server)), port, "a busy flow was remapped");
 }
 
 #[test]

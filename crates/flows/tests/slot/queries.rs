@@ -20,7 +20,9 @@ const DNS: SocketAddrV4 = end([192, 0, 2, 1], 53);
 
 fn with_defaults(slots: u32) -> Config {
     let mut config = Config { timeouts: Timeouts::default(), ..config(slots) };
+    config.timeouts.dns_ntp = SECOND * 10;
     config.vips[0].address = DNS.into();
+    config.vips[1].backends = vec![backend(2, 1)];
     config
 }
 
@@ -465,6 +467,7 @@ const OTHER_DNS: SocketAddrV4 = end([192, 0, 2, 2], 53);
 fn two_dns_vips(slots: u32) -> Config {
     let mut config = with_defaults(slots);
     config.vips[1].address = OTHER_DNS.into();
+    config.vips[1].backends = vec![backend(1, 1)];
     config
 }
 

@@ -21,7 +21,11 @@ fn with(vips: &[(SocketAddrV4, &[u8])]) -> Config {
     let vip = |&(address, hosts): &(SocketAddrV4, &[u8])| {
         Vip::new(address.into(), hosts.iter().map(|&host| backend(host, 1)).collect())
     };
-    Config { vips: vips.iter().map(vip).collect(), timeouts: Timeouts::default(), ..config(1) }
+    Config {
+        vips: vips.iter().map(vip).collect(),
+        timeouts: Timeouts { dns_ntp: SECOND * 10, ..Timeouts::default() },
+        ..config(1)
+    }
 }
 
 /// Its quarantine of lookups has just ended.

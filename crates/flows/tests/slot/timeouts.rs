@@ -72,12 +72,12 @@ fn an_echo_reply_renews_its_flow_too() {
 }
 
 #[test]
-fn a_successor_takes_dns_after_ten_seconds_though_another_resolver_goes_on_sending() {
+fn a_successor_takes_dns_after_its_timeout_though_another_resolver_goes_on_sending() {
     let (resolver, vip) = (end([198, 51, 100, 1], 53), end([192, 0, 2, 1], 53));
     let mut config = config(1);
     config.vips[0].address = vip.into();
     let mut successor = Tier::successor(&config);
-    for _ in 0..10 {
+    for _ in 0..config.timeouts.dns_ntp.as_secs() {
         successor.answers(Tenants, &udp(TENANT, resolver), Discard::Quarantine);
         successor.answers(Outside, &udp(CLIENT, vip), Discard::Quarantine);
         successor.answers(
