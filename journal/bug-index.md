@@ -161,7 +161,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [blind-leader](bugs/blind-leader.md): a leader that hears no instance stays in office
 - [diluted-by-restart](bugs/diluted-by-restart.md) (**open**): nodes that restart forget how an outage began
 - [diluted-outage](bugs/diluted-outage.md): a scale during an outage ends the connections of instances that never died
-- [dns-socket-remapped](bugs/dns-socket-remapped.md) (**open**): a long-lived DNS or NTP socket gets a new port after a failover
 - [far-worker](bugs/far-worker.md): an instance whose every renewal came too late served nothing, and got no heir
 - [final-fence](bugs/final-fence.md) (**open**): a worker that returns after its fence, and before its successors, loses its flows
 - [fourth-death](bugs/fourth-death.md) (**open**): after a restore, or a slot's fourth failover in two minutes, DNS and pings are refused for two minutes
@@ -241,6 +240,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [hairpin-stream](bugs/hairpin-stream.md): A backend's stream to one tenant reached the next tenant that called the same VIP
 - [half-close](bugs/half-close.md): a half-closed connection died after four idle minutes
 - [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answers forged TCP segments with no limit
+- [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
 - [reused-port](bugs/reused-port.md): a busy connection was reset if it reused a port about 274 s after the last
@@ -356,12 +356,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [crowded-stream](bugs/crowded-stream.md): a flood makes a dead instance's streams reach other tenants
 - [dear-refusal](bugs/dear-refusal.md): once the pool had grown, each refusal of a port cost eight times as much
+- [dns-socket-remapped](bugs/dns-socket-remapped.md): a long-lived DNS or NTP socket gets a new port after a failover
 - [endless-orphan](bugs/endless-orphan.md) (**open**): after a death, a UDP server that never stops sending is barred for ever
 - [few-lookups-after-failover](bugs/few-lookups-after-failover.md) (**open**): a successor refuses lookups that its predecessor carried
 - [heir-straggler](bugs/heir-straggler.md) (**open**): an heir drops a live connection's own late segment
 - [late-answer-failover](bugs/late-answer-failover.md): After a failover, a late answer to a hairpinned lookup can reach another tenant
 - [late-answer-new-vip](bugs/late-answer-new-vip.md): A late answer to a hairpinned lookup can reach another tenant through a new VIP
-- [late-answer-other-vip](bugs/late-answer-other-vip.md) (**open**): After a failover, an outside client can get a late answer in another VIP's name
 - [late-answer-same-id](bugs/late-answer-same-id.md): After a failover, a late answer could reach another tenant's lookup that had the same identifier
 - [late-dns](bugs/late-dns.md): after a death, late DNS answers reach other tenants
 - [late-orphan](bugs/late-orphan.md): an answer that waited in a switch bars its server for longer than a timeout

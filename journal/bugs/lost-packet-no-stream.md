@@ -18,4 +18,4 @@ A query that follows an answer begins an exchange too. A flow that is [not DNS](
 
 ## Tests
 
-- `a_flow_lasts_by_whether_it_waits_is_answered_or_streams_wherever_it_has_moved` in `crates/flows/tests/slot/queries.rs`
+- `a_lookup_has_one_lifetime_whether_it_waits_is_answered_or_streams_wherever_it_has_moved` in `crates/flows/tests/slot/queries.rs`
