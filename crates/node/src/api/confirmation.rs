@@ -10,9 +10,9 @@ use ferry_wire::confirmation::{Confirmation, Review};
 use tokio::time::{Instant, sleep};
 use utoipa::OpenApi;
 
+use super::asker::Asker;
 use super::failure::{Failure, NotLeading};
-use super::routes::{Answer, Body, Keyed, ask, key, printable};
-use super::server::Asker;
+use super::handler::{Answer, Body, Keyed, ask, key, printable};
 
 /// A script may ask straight after a restore. The leader gets this long to hear the survivors.
 const LISTEN_FOR: Duration = Duration::from_secs(2);

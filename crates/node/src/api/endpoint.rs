@@ -15,8 +15,8 @@ use rustls::version::TLS13;
 use rustls::{ClientConfig, RootCertStore};
 use serde::de::DeserializeOwned;
 
+use super::bounds::READ_TIMEOUT;
 use super::crowding::announcement;
-use super::server::READ_TIMEOUT;
 use crate::keys::{self, Keys, Role};
 use crate::streams::Target;
 

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use super::server::READ_TIMEOUT;
+use super::bounds::READ_TIMEOUT;
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Problem {

@@ -15,9 +15,9 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use utoipa::OpenApi;
 
+use super::asker::Asker;
 use super::failure::{Failure, NotLeading};
-use super::routes::{Answer, ask};
-use super::server::Asker;
+use super::handler::{Answer, ask};
 use super::{Endpoint, endpoint};
 use crate::keys::{self, Holder, KeyReport, Keys, NodeKeys, NodeName, Role, Roster};
 use crate::log::{Address, member};

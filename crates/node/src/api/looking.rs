@@ -14,9 +14,9 @@ use ferry_wire::view::{Overview, SlotMap};
 use serde::{Deserialize, Serialize};
 use utoipa::{OpenApi, ToSchema};
 
+use super::asker::Asker;
 use super::failure::{Failure, NotLeading};
-use super::routes::{Answer, Body, Keyed, ask, key};
-use super::server::Asker;
+use super::handler::{Answer, Body, Keyed, ask, key};
 use super::survey::{kill_once, survey};
 use crate::streams::Target;
 

@@ -1,11 +1,14 @@
 //! The operator's HTTPS API: JSON under `/v1`, described at `/openapi.json`.
 
+mod asker;
 mod auth;
+mod bounds;
 mod client;
 mod confirmation;
 mod crowding;
 mod endpoint;
 mod failure;
+mod handler;
 mod keys;
 mod looking;
 mod page;
@@ -34,11 +37,12 @@ pub use reqwest::Method;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+pub use self::asker::Question;
 pub use self::client::{Client, Error};
 use self::endpoint::Endpoint;
 pub use self::keys::KeySources;
 pub(crate) use self::page::address as page_address;
-pub use self::server::{Question, Server};
+pub use self::server::Server;
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// How long a coordinator looks for a leader before it says that there is none.

@@ -12,8 +12,8 @@ use ferry_wire::survey::{Purpose, Survey};
 use parking_lot::Mutex;
 use tokio::time::{Duration, Instant};
 
+use super::asker::Asker;
 use super::failure::{Failure, Problem};
-use super::server::Asker;
 use super::survey::{Turn, survey_in};
 
 /// After this long without a try, what a search has seen is too old.

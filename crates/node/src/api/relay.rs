@@ -12,8 +12,8 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::time::{sleep, timeout};
 
+use super::bounds::{MAX_BODY_BYTES, READ_TIMEOUT};
 use super::failure::{Failure, NotLeading, Problem};
-use super::server::{MAX_BODY_BYTES, READ_TIMEOUT};
 use super::{ELECTION_TIMEOUT, Endpoint, IDEMPOTENCY_KEY, fresh_key};
 use crate::log::Trouble;
 

@@ -1,6 +1,6 @@
 //! The endpoints. Each turns HTTP into one question for the coordinator's state machine.
 
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query};
 use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
@@ -12,28 +12,10 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
 use utoipa::{IntoParams, OpenApi};
 
+use super::asker::Asker;
 use super::failure::{Failure, NotLeading, Problem};
-use super::server::Asker;
-use super::{Founding, IDEMPOTENCY_KEY, Reconfiguration, keys, looking, port_search, tenants, upgrade};
-
-const MAX_KEY_BYTES: usize = 128;
-const MAX_AUTHOR_CHARACTERS: usize = 64;
-
-pub type Answer<T> = Result<Json<T>, Failure>;
-pub type Body<T> = Result<Json<T>, JsonRejection>;
-
-/// Asks the state machine, and takes the one kind of response that answers the question.
-macro_rules! ask {
-    ($asker:expr, $request:expr => $kind:ident) => {
-        match $asker.ask($request).await {
-            Response::$kind(answer) => Ok(answer),
-            Response::Rejected(reason) => Err(Failure::new(StatusCode::CONFLICT, reason)),
-            Response::NotLeading(leader) => Err(Failure::NotLeading(NotLeading(leader))),
-            _ => Err(Failure::new(StatusCode::INTERNAL_SERVER_ERROR, "the answer does not fit the question")),
-        }
-    };
-}
-pub(super) use ask;
+use super::handler::{Answer, Body, Keyed, ask, key, printable};
+use super::{Founding, Reconfiguration, keys, looking, port_search, tenants, upgrade};
 
 pub fn router(asker: Asker) -> Router {
     Router::new()
@@ -97,29 +79,6 @@ struct Forcing {
 
 fn is_forced(forcing: Result<Query<Forcing>, QueryRejection>) -> Result<bool, Failure> {
     forcing.map(|query| query.force).map_err(|it| Failure::new(StatusCode::BAD_REQUEST, it.body_text()))
-}
-
-/// The header of every request for a change, for the document.
-#[derive(IntoParams)]
-#[into_params(parameter_in = Header)]
-#[expect(dead_code, reason = "it is only described")]
-pub struct Keyed {
-    /// A request that comes again with this key gets the same verdict, even a refusal, and changes nothing
-    /// more. Any other request with this key gets 409.
-    #[param(rename = "Idempotency-Key", min_length = 1, max_length = 128, nullable = false)]
-    key: Option<String>,
-}
-
-pub fn key(headers: &HeaderMap) -> Result<Option<String>, Failure> {
-    let key = headers.get(IDEMPOTENCY_KEY).and_then(|key| key.to_str().ok());
-    key.filter(|key| (1..=MAX_KEY_BYTES).contains(&key.len())).map(|key| Some(key.to_owned())).ok_or_else(
-        || {
-            Failure::new(
-                StatusCode::BAD_REQUEST,
-                format!("Idempotency-Key: use 1 to {MAX_KEY_BYTES} ASCII characters"),
-            )
-        },
-    )
 }
 
 /// Follow a recent operation.
@@ -206,11 +165,6 @@ async fn configure(
     let logged = ask!(asker, Request::Configure { config, terms, key } => Config)?;
     let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
     Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*logged))))
-}
-
-/// A name that can be shown in a terminal, and is short enough to keep.
-pub fn printable(name: String) -> String {
-    name.chars().take(MAX_AUTHOR_CHARACTERS).map(|it| if it.is_control() { '?' } else { it }).collect()
 }
 
 /// Take a switch out of the table. It must not be running anywhere, even out of the coordinators' reach.

@@ -1,30 +1,28 @@
 //! Accepts connections, and bounds what a slow or hostile client can take.
 
 use std::collections::VecDeque;
-use std::convert::Infallible;
 use std::mem::MaybeUninit;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use axum::extract::{DefaultBodyLimit, FromRequestParts};
+use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
-use axum::http::request::Parts;
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::routing::get;
 use axum::{Extension, Json, Router};
-use ferry_wire::api::{Request, Response};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, oneshot};
 use tokio::task::{JoinHandle, yield_now};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::LazyConfigAcceptor;
 
+use super::asker::{Asker, Question};
+use super::bounds::{MAX_BODY_BYTES, READ_TIMEOUT};
 use super::crowding::{Caller, Standing, announcement, first_to_go};
 use super::failure::Failure;
 use super::looking::Coordinators;
@@ -33,48 +31,8 @@ use crate::keys::{KeySet, Keys, Token};
 use crate::log::{Access, Trouble};
 use crate::streams::Target;
 
-/// For each of a handshake, a request's head, and its body.
-pub const READ_TIMEOUT: Duration = Duration::from_secs(10);
-pub const MAX_BODY_BYTES: usize = 32 << 20;
 const MAX_HEAD_BYTES: usize = 16 << 10;
 pub const MAX_CONNECTIONS: usize = 256;
-
-/// A request for the state machine. Dropping it unanswered means "ask again".
-pub struct Question {
-    pub request: Request,
-    pub shown: Token,
-    pub answer: oneshot::Sender<Response>,
-}
-
-#[derive(Clone)]
-pub struct Asker {
-    deliver: Arc<dyn Fn(Question) + Send + Sync>,
-    shown: Token,
-    turns: Arc<[Mutex<()>; 2]>,
-    pub(super) port_searches: Arc<super::port_search::Unfinished>,
-}
-
-/// Each handler asks in the name of its caller, whose token [`auth::check`] has noted.
-impl FromRequestParts<Self> for Asker {
-    type Rejection = Infallible;
-
-    async fn from_request_parts(head: &mut Parts, asker: &Self) -> Result<Self, Infallible> {
-        Ok(Self { shown: head.extensions.get().copied().unwrap_or(asker.shown), ..asker.clone() })
-    }
-}
-
-impl Asker {
-    /// Each token's surveys take turns, so that however many are asked for, a worker has two queries at a time at most.
-    pub fn turn(&self) -> &Mutex<()> {
-        &self.turns[usize::from(self.shown == Token::Viewer)]
-    }
-
-    pub async fn ask(&self, request: Request) -> Response {
-        let (answer, answered) = oneshot::channel();
-        (self.deliver)(Question { request, shown: self.shown, answer });
-        answered.await.unwrap_or(Response::NotLeading(None))
-    }
-}
 
 pub struct Server {
     keys: Keys,
@@ -99,13 +57,7 @@ impl Server {
             })
         });
         let endpoints: Arc<[_]> = endpoints.collect::<Result<_>>()?;
-        let asker = Asker {
-            deliver: Arc::new(deliver),
-            shown: Token::Viewer,
-            turns: Arc::default(),
-            port_searches: Arc::default(),
-        };
-        let router = routes::router(asker)
+        let router = routes::router(Asker::new(deliver))
             .route_layer(Extension(Coordinators(coordinators)))
             .route_layer(Extension(endpoints.clone()))
             .route_layer(Extension(sources))

@@ -22,9 +22,9 @@ use tokio::sync::MutexGuard;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 
+use super::asker::Asker;
 use super::failure::{Failure, NotLeading};
-use super::routes::ask;
-use super::server::Asker;
+use super::handler::ask;
 
 /// After this a survey says what is left. With its last queries, it stays within a client's patience.
 const SURVEY_TIME: Duration = Duration::from_millis(1200);

@@ -10,9 +10,9 @@ use ferry_wire::tenant::{Tenant, TenantEdit, TenantStatus, validate_changes};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
+use super::asker::Asker;
 use super::failure::{Failure, NotLeading, Problem};
-use super::routes::{Answer, Body, Keyed, ask, key, printable};
-use super::server::Asker;
+use super::handler::{Answer, Body, Keyed, ask, key, printable};
 
 #[derive(Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

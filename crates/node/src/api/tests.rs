@@ -240,7 +240,7 @@ fn idle_and_babbling_connections_lock_nobody_out() {
         connection.write_all(&crate::keys::random::<512>()).unwrap();
     }
     // Less than it takes for the crowd to time out.
-    rig.client(rig.token(Token::Viewer)).with_timeout(server::READ_TIMEOUT / 2).history().unwrap();
+    rig.client(rig.token(Token::Viewer)).with_timeout(bounds::READ_TIMEOUT / 2).history().unwrap();
 }
 
 /// One coordinator, whose questions the test answers when it likes.

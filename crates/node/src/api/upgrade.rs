@@ -12,9 +12,9 @@ use ferry_wire::format::{Formats, NodeFormats, Upgrade};
 use serde::{Deserialize, Serialize};
 use utoipa::{OpenApi, ToSchema};
 
+use super::asker::Asker;
 use super::failure::{Failure, NotLeading};
-use super::routes::{Answer, Body, Keyed, ask, key};
-use super::server::Asker;
+use super::handler::{Answer, Body, Keyed, ask, key};
 use super::{Endpoint, endpoint};
 
 type Coordinators = Extension<Arc<[Endpoint]>>;

@@ -16,11 +16,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::{IntoParams, OpenApi, ToSchema};
 
+use super::asker::Asker;
 use super::client::{Client, Error, author};
 use super::failure::{Failure, NotLeading};
+use super::handler::{Answer, Body, Keyed, ask, key, printable};
 use super::port_search;
-use super::routes::{Answer, Body, Keyed, ask, key, printable};
-use super::server::Asker;
 
 type VipPath = Result<Path<String>, PathRejection>;
 type BackendPath = Result<Path<(String, String)>, PathRejection>;
