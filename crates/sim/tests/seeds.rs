@@ -11,8 +11,12 @@ const SAMPLE: u64 = 6000;
 
 const OF_LOPSIDED: [Branch; 2] = [Branch::StreamOutlivedFlow, Branch::OldTimeoutKept];
 
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
 fn threads() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from).min(8)
+    cores().min(8)
 }
 
 #[test]
@@ -173,10 +177,11 @@ fn a_sample_of_seeds_that_overload_workers_passes() {
     );
 }
 
+/// By far the longest of these tests, so it may use every core.
 #[test]
 fn every_overloads_queue_is_short() {
     let failures = [OVERLOAD_FROM, ON_RINGS + OVERLOAD_FROM]
-        .map(|first| survey(first..first + SAMPLE / 6, None, threads()).failures);
+        .map(|first| survey(first..first + SAMPLE / 6, None, cores()).failures);
     assert_eq!(failures, [[].into(), [].into()]);
 }
 
