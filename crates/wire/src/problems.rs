@@ -62,6 +62,12 @@ impl Found {
     }
 
     fn slots(&mut self, status: &Status) {
+        // The cause comes before its effects, since the page has the first problem for its headline.
+        if let Some(obstacle) = &status.obstacle {
+            // It harms traffic only while some slot is waiting for an owner.
+            let add = if status.orphaned_slots > 0 { Self::critical } else { Self::warning };
+            add(self, "waiting", obstacle.clone());
+        }
         if status.orphaned_slots > 0 {
             self.critical("slots", format!("{} slots have no living owner", status.orphaned_slots));
         }
@@ -73,11 +79,6 @@ impl Found {
         }
         if let Some(hold) = &status.failover_held {
             self.critical("failover", hold.to_string());
-        }
-        if let Some(obstacle) = &status.obstacle {
-            // It harms traffic only while some slot is waiting for an owner.
-            let add = if status.orphaned_slots > 0 { Self::critical } else { Self::warning };
-            add(self, "waiting", obstacle.clone());
         }
         for ForeignNode { node, identity, address } in &status.foreign {
             let at = address.map(|address| format!(" at {address}")).unwrap_or_default();

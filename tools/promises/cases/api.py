@@ -18,6 +18,7 @@ def tokens():
             ("GET", "/v1/config", None),
             ("PUT", "/v1/config", {"config": config}),
             ("POST", "/v1/switches/0/forget", None),
+            ("POST", "/v1/confirm", {}),
             ("POST", "/v1/init", {"config": config, "old_tier": "none"}),
         ]:
             codes = [t.api(method, path, body, token, coordinator=n)[0] for token in (None, "viewer") for n in range(3)]

@@ -103,6 +103,7 @@ def disks():
             t.lines[name] = [word.replace(":1401", ":1501") for word in t.lines[name]]
         t.start(*LOGS, *COORDINATORS)
         code, said = t.on_log("restore saved")
+        t.must("confirm --backup")
         sleep(8)
         serves = code == 0 and len(t.connect(range(1, 101))) == 100 and len(t.serving()) == 2
         expect(serves, f"restored at other addresses, it serves with the backup's size: {said}", "D78")
@@ -228,7 +229,70 @@ def lost_log():
         t.start("instance-2")
         code, said = t.ferry("init ferry.toml --old-tier-stopped", limit=10)
         note(f"init --old-tier-stopped: {code} {said}")
+        t.must("confirm")
         sleep(5)
         expect(not t.serving() and t.alive(flows) == 200, "no slot is dealt out beside the old workers", "D80")
         code, said = t.ferry("audit")
         expect(code == 1, f"audit: {code} {said[-200:]}", "D85")
+
+
+@case("confirm", "N21", 60, "restored-range restore-drops-range", SLEEPS)
+def confirm() -> None:
+    """A range changes hands between two backups. Each restore serves only once confirmed, and then what was chosen."""
+
+    def add(name: str, prefix: str, mac: int) -> None:
+        t.must(f"tenant add {name} --vni 50 --route {prefix},{t.host}:{HOP_PORT},02:00:00:00:00:0{mac} --force")
+
+    def opens(mac: int) -> int:
+        """How many of 20 new connections from the range reach the server, in frames with this source."""
+        first, base = len(t.seen), next(ports)
+        for port in range(base, base + 20):
+            frame = vxlan(50, tcp(("10.1.0.5", port), SERVER, SYN, 999))
+            t.hop.socket.sendto(frame[:19] + bytes([mac]) + frame[20:], t.edge(port % 3))
+        sleep(1)
+        return len(passed(t.seen[first:], OUTSIDE, TCP))
+
+    def restore(backup: str) -> None:
+        lose_the_log(t)
+        code, said = t.on_log(f"restore {backup}")
+        expect(code == 0 and "ferry confirm" in said, f"restore: {code} {said}")
+        sleep(6)
+        expect(not t.serving() and "ferry confirm" in t.ferry("status")[1], "it waits, and the status says so")
+
+    def serves_only(mac: int, how: str) -> None:
+        t.must(f"confirm {how}")
+        expect(eventually(lambda: opens(mac) == 20), f"after `confirm {how}` the chosen holder connects")
+        expect(opens(15 - mac) == 0, "and the other does not")
+
+    ports = iter(range(10000, 60000, 20))
+    with Tier() as t:
+        require(t.on_log("backup empty")[0] == 0, "no backup")
+        add("acme", "10.1.0.0/22", 7)
+        add("guest", "10.1.0.0/24", 8)
+        require(t.on_log("backup with-guest")[0] == 0, "no backup")
+        t.must("tenant remove guest")
+        require(t.on_log("backup newest")[0] == 0, "no backup")
+
+        restore("with-guest")
+        expect(opens(7) == 20, "the old tier serves meanwhile")
+        code, said = t.ferry("confirm")
+        expect(code == 2 and "- tenants.guest" in said, f"with no choice: {code} {said}")
+        serves_only(7, "--survivor")
+
+        restore("empty")
+        t.must("confirm --backup")
+        require(eventually(t.serving), "the empty backup does not serve")
+        restore("newest")
+        serves_only(7, "--backup")
+
+        # Nothing survives, so only the operator knows that the guest has left.
+        nodes = [name for name in t.lines if name.startswith(("switch", "instance"))]
+        t.kill(*nodes)
+        for name in SWITCHES:
+            shutil.rmtree(t.dir / t.flag(name, "--state-dir"))
+        restore("with-guest")
+        t.start(*nodes)
+        sleep(8)
+        expect(opens(7) == opens(8) == 0, "with no survivor, nobody passes before the confirmation")
+        t.must("tenant remove guest")
+        serves_only(7, "")

@@ -187,7 +187,8 @@ async fn a_backup_of_every_format_is_restored_to_what_its_own_program_showed() {
         // Barrier pings have taken its place.
         then["config"]["timing"].as_object_mut().unwrap().remove("egress_guard");
         assert!(keeps(&now, &then), "{format}-{name} is restored as {now}, and was {then}");
-        assert_eq!(cluster.table.format, ferry_wire::FORMATS.oldest);
+        assert_eq!(cluster.table.format, ferry_wire::format::FORMAT_9);
+        assert!(cluster.takeover.as_ref().unwrap().confirmed.is_none(), "{format}-{name}");
         let switches: Vec<_> = cluster.takeover.unwrap().switches().map(|(id, _)| id.0).collect();
         assert!([0, 1, 2].iter().all(|id| switches.contains(id)), "{format}-{name}");
 

@@ -69,8 +69,8 @@ fn backed_up() -> (Script, Backup) {
 fn a_restore_that_hears_no_survivor_gives_no_range_back_by_itself() {
     let (mut script, backup) = backed_up();
     script.hand_over_and_lose_all_but(&[]).restore(&backup).deals_nothing(s(20), WAITS);
-    let problems = script.leaders_view().problems;
-    assert!(problems.iter().any(|it| it.severity == Severity::Critical && it.message.contains(WAITS)));
+    let worst = script.leaders_view().problems.remove(0);
+    assert!(worst.severity == Severity::Critical && worst.message.split(';').next().unwrap().contains(WAITS));
     script.route_a_range::<2>().confirm(None);
     assert_eq!(script.takes_over(s(4)).holder_of_the_range(), Some(2));
     script.end();
