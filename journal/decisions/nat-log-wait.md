@@ -36,6 +36,7 @@ A worker that was frozen, or had no lease, gives its disk a whole second afresh.
 
 We first meant to treat a stalled instance as one that is cut off. But full disks tend to come together, and an instance that is cut off can take no flows: a SIGTERM elsewhere would then have ended open
 flows for the sake of new ones. So a stalled instance is the last resort after a SIGTERM or a death, and none is drained if fewer than half would be left.
+The leader at first drained at once. When every disk stalled together, it then moved the first instance to report onto a spare that was about to. It now waits a second.
 
 ## What stays
 

@@ -106,6 +106,37 @@ fn the_nat_log_says_who_had_a_port_across_a_move_and_a_death() {
     });
 }
 
+#[test]
+fn an_instance_whose_disk_takes_no_lines_is_drained_until_it_does() {
+    let scene = Scene::new("");
+    let public = scene.hosts.open(tenant(1));
+    let owner = || scene.only_flow(&public.to_string()).owner.worker.instance();
+    let (first, stalled) = (owner(), || {
+        let instances = scene.folder.client().unwrap().status().unwrap().instances;
+        Vec::from_iter(instances.into_iter().filter(|it| it.nat_log_stalled).map(|it| (it.id, it.slots)))
+    });
+    scene.hosts.under_load(|| {
+        // A worker whose file is deleted begins another, and cannot while a file is in the folder's place.
+        std::fs::rename(scene.file("nat"), scene.file("aside")).unwrap();
+        std::fs::write(scene.file("nat"), "").unwrap();
+        let files = std::fs::read_dir(scene.file("aside")).unwrap().map(|it| it.unwrap());
+        let own =
+            files.filter(|it| it.file_name().to_string_lossy().starts_with(&format!("worker-{first}.")));
+        own.for_each(|it| std::fs::remove_file(it.path()).unwrap());
+
+        eventually("it is drained", || stalled() == [(first, 0)]);
+        assert_ne!(owner(), first);
+        let status = String::from_utf8(scene.shell.command("status").output().unwrap().stdout).unwrap();
+        assert!(status.contains(&format!("instance {first} gets no slots, since its NAT log")), "{status}");
+        assert_eq!(scene.hosts.open(tenant(1)), public);
+        std::fs::remove_file(scene.file("nat")).unwrap();
+        std::fs::rename(scene.file("aside"), scene.file("nat")).unwrap();
+        eventually("its disk has caught up", || stalled().is_empty());
+    });
+    let holding = scene.who(public, SystemTime::now()).holding.unwrap();
+    assert_eq!((holding.flow.client, holding.from.is_some()), (tenant(1).into(), true));
+}
+
 /// An abuse report gives the second in which a connection opened.
 #[test]
 fn who_names_a_flow_by_the_whole_second_of_its_opening() {

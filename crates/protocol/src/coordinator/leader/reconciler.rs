@@ -24,7 +24,7 @@ use crate::coordinator::state::{CANCELLED, ClusterState};
 /// How often the tier is compared with its goal.
 const LOOK_EVERY: Duration = Duration::from_millis(25);
 /// Two reports of every worker. The balance is checked this long after an operation, and the autoscaler replaces
-/// an instance that has been cut off for this long.
+/// an instance that has been cut off for this long. One whose NAT log has stalled for this long is drained.
 const CONFIRM_FOR: Duration = Duration::from_secs(1);
 /// A tier whose size an operator sets gives a cut this long to heal, before it replaces the instance.
 const WAIT_OUT_CUT: Duration = Duration::from_secs(30);
@@ -50,6 +50,8 @@ pub struct Reconciler {
     hindered: OperationId,
     /// Since when an instance that serves has been cut off.
     cut_off_since: Option<Time>,
+    /// Since when one has needed a drain because its NAT log has stalled.
+    stalled_since: Option<Time>,
     /// Why the last plan did not fit, unless the tier has since had no need of one.
     pub obstacle: Option<String>,
 }
@@ -116,6 +118,8 @@ impl Reconciler {
         let (cluster, serving) = (fleet.cluster, fleet.cluster.serving());
         let cut_off = fleet.cut_off().find(|&(id, _)| cluster.serves(id));
         self.cut_off_since = cut_off.map(|_| self.cut_off_since.unwrap_or(now));
+        let stalled = fleet.stalled_logs().find(|&id| cluster.serves(id));
+        self.stalled_since = stalled.map(|_| self.stalled_since.unwrap_or(now));
         if let Some(running) = cluster.running() {
             return (size > running.instances).then(|| wanted.why.clone());
         }
@@ -127,6 +131,10 @@ impl Reconciler {
         let is_heard = fleet.instances.values().all(|instance| instance.reachable || instance.slots == 0);
         if !is_heard || size < wanted.instances.min(serving).div_ceil(2) {
             return None;
+        }
+        // Instances that share a disk do not all report it at once.
+        if let Some((id, since)) = stalled.zip(self.stalled_since) {
+            return (now - since >= CONFIRM_FOR).then(|| format!("the NAT log of instance {id} has stalled"));
         }
         match cut_off.zip(self.cut_off_since) {
             Some(((id, from), since)) => {

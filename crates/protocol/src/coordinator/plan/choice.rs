@@ -15,7 +15,7 @@ use super::fleet::{Fleet, Instance, Transfers};
 pub struct Leeway {
     /// Those that are cordoned or in back-off.
     pub any_host: bool,
-    /// Those that a next hop ignores.
+    /// Those that a next hop ignores, or whose NAT logs have stalled.
     pub ignored: bool,
     /// Those that moves keep failing to reach.
     pub unreached: bool,
@@ -87,7 +87,8 @@ impl Fleet<'_> {
     fn faults(&self) -> String {
         let cut_off = self.cut_off().map(|(id, cut_off)| format!("; instance {id} is {cut_off}"));
         let ignored = self.name_ignored(self.instances.keys().copied()).map(|words| format!("; {words}"));
-        cut_off.chain(ignored).collect()
+        let stalled = self.stalled_logs().map(|id| format!("; the NAT log of instance {id} has stalled"));
+        cut_off.chain(ignored).chain(stalled).collect()
     }
 
     /// Takes the tier as near to `size` instances as it can go.
@@ -133,6 +134,9 @@ impl Fleet<'_> {
             match self.instances.get(&id) {
                 Some(Instance { cut_off: Some(cut_off), .. }) => {
                     return Err(format!("instance {id} is {cut_off}"));
+                }
+                Some(Instance { needs_drain: true, .. }) if !leeway.ignored => {
+                    return Err(format!("the NAT log of instance {id} has stalled; mend its disk"));
                 }
                 Some(instance) if instance.can_serve() => {}
                 _ => return Err(format!("instance {id} is not ready; `ferry status` says why")),
@@ -204,6 +208,7 @@ impl Fleet<'_> {
             let is_avoided = instance.cordoned || is_spare && instance.backed_off;
             instance.can_serve()
                 && *goal != Goal::Drain(id)
+                && (!instance.needs_drain || leeway.ignored)
                 && (!is_avoided || leeway.any_host || *goal == Goal::Fill(id))
                 && (!is_spare || instance.may_take_slots(leeway) || *goal == Goal::Fill(id))
         };
@@ -214,7 +219,15 @@ impl Fleet<'_> {
             let (is_spare, is_ignored) = (instance.slots == 0, !instance.ignored_by.is_empty());
             let faults = (is_ignored, is_spare && instance.unreached, instance.backed_off, instance.cordoned);
             let is_degraded = is_spare && instance.lacks_redundancy;
-            (*goal != Goal::Fill(id), is_spare, faults, is_degraded, is_cool, Reverse(instance.slots))
+            (
+                *goal != Goal::Fill(id),
+                instance.needs_drain,
+                is_spare,
+                faults,
+                is_degraded,
+                is_cool,
+                Reverse(instance.slots),
+            )
         });
         ranked.into_iter().map(|(_, instance)| instance).collect()
     }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use ferry_sim::fault::{Cue, Harm, Site};
 use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Promise, Setup, Violation, ms, us};
+use ferry_wire::api::Outcome;
 use ferry_wire::tenant::Tenant;
 use ferry_wire::{Side, SlotId};
 
@@ -122,4 +123,61 @@ fn a_worker_that_was_frozen_does_not_blame_its_disk() {
     script.now(&[A], Harm::Freeze, ms(1200)).wait(s(3));
     assert_eq!(script.counter(A, "refused_total"), 0);
     script.end();
+}
+
+#[test]
+fn an_instance_whose_log_has_stalled_is_drained_to_one_whose_log_has_not() {
+    let mut script = logging(ms(4));
+    stall(&mut script, B, s(20));
+    refusals(&mut script, s(2));
+    stall(&mut script, A, s(10));
+    refusals(&mut script, s(3));
+    assert_eq!((script.serving(), script.outcome()), (vec![2], Some(Outcome::Complete)));
+    assert_eq!(
+        Vec::from_iter(script.status().instances.iter().map(|it| it.nat_log_stalled)),
+        [true, true, false]
+    );
+    script.wait(s(20)).end();
+}
+
+#[test]
+fn a_tier_with_no_spare_shrinks_for_as_long_as_a_log_has_stalled() {
+    let mut script = logging(ms(4));
+    script.now(&[C], Harm::Crash, FOR_GOOD).wait(s(5)).grow().wait(s(2));
+    stall(&mut script, B, s(6));
+    refusals(&mut script, s(3));
+    assert_eq!(script.wait(s(2)).serving(), [0]);
+    assert_eq!(script.wait(s(3)).serving(), [0, 1]);
+    script.end();
+}
+
+#[test]
+fn flows_leave_an_instance_that_exits_though_every_other_log_has_stalled() {
+    let mut script = logging(ms(4));
+    script.now(&[C], Harm::Crash, FOR_GOOD).wait(s(5));
+    stall(&mut script, B, s(6));
+    script.wait(s(2)).terminate(0, FOR_GOOD);
+    refusals(&mut script, s(2));
+    assert_eq!(script.serving(), [1]);
+    refusals(&mut script, s(3));
+    script.end();
+}
+
+#[test]
+fn nothing_is_drained_while_most_logs_have_stalled() {
+    let mut script = logging(ms(4));
+    script.grow().wait(s(2));
+    [A, B, C].into_iter().for_each(|worker| stall(&mut script, worker, s(4)));
+    refusals(&mut script, s(5));
+    assert_eq!((script.serving(), script.world.cluster().past_moves.len()), (vec![0, 1], 1));
+    script.end();
+}
+
+#[test]
+fn a_dead_instances_slots_go_to_one_whose_log_has_not_stalled() {
+    let mut script = logging(ms(4));
+    stall(&mut script, B, s(20));
+    script.wait(s(2)).now(&[A], Harm::Crash, FOR_GOOD).wait(s(5));
+    assert_eq!((script.serving(), script.world.cluster().past_moves.len()), (vec![2], 0));
+    script.wait(s(14)).end();
 }
