@@ -209,7 +209,7 @@ groups:
           summary: New UDP flows are still being refused long after a failover, or instances keep failing. `ferry history` lists the failovers.
 
       - alert: FerryNatLogFailing
-        expr: increase(ferry_worker_nat_log_lost_total[10m]) > 0 or increase(ferry_worker_nat_log_errors_total[10m]) > 0
+        expr: increase(ferry_worker_nat_log_lost_total[10m]) > 0 or increase(ferry_worker_nat_log_errors_total[10m]) > 0 or max_over_time(ferry_worker_nat_log_stalled[10m]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "The NAT log of worker {{ $labels.worker }} does not keep up. Check its disk."

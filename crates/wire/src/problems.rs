@@ -135,6 +135,13 @@ impl Found {
             let message = format!("instance {id} is {cut_off}, and gets no slots; mend its network{advice}");
             self.critical("not ready", message);
         }
+        if instance.nat_log_stalled {
+            let harm = if instance.slots > 0 { "refuses new NAT flows" } else { "gets no slots" };
+            self.critical(
+                "NAT log",
+                format!("instance {id} {harm}, since its NAT log has stalled; mend its disk"),
+            );
+        }
         if !stalled_at.is_empty() {
             let switches = list(stalled_at);
             self.critical("stalled", format!("packets for instance {id} are stuck at switches {switches}"));
