@@ -9,8 +9,9 @@ use ferry_wire::Config;
 use ferry_wire::api::ConfigChange;
 use ferry_wire::config::PublicAddress;
 use ferry_wire::confirmation::Replacement;
+use ferry_wire::format::FORMAT_9;
 use ferry_wire::holding::WaitingChange;
-use ferry_wire::log::Record;
+use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::problems::{Problem, Severity};
 use ferry_wire::table::{RoutingTable, Version};
 use serde::{Deserialize, Serialize};
@@ -112,7 +113,9 @@ impl ClusterState {
             configured: survivor.configured,
             remains: (!self.is_dealt_out()).then(|| survivor.remains(self.config())),
         };
-        listed.into_iter().chain([compared]).collect()
+        let had_longer_lookups = survivor.format < FORMAT_9 && !self.is_dealt_out();
+        let prolonged = had_longer_lookups.then(|| Record::Preceded(lookups_of_format_8(survivor)));
+        [listed, prolonged, Some(compared)].into_iter().flatten().collect()
     }
 
     /// For the status, while the operator has yet to repeat any of the changes that the restore undid.
@@ -125,6 +128,14 @@ impl ClusterState {
                 Problem { severity: Severity::Warning, topic: "restored".into(), message: message.into() }
             },
         )
+    }
+}
+
+/// Has the first owners wait out the lookups of a tier that had this table in format 8, which kept them for longer.
+pub(super) fn lookups_of_format_8(table: &RoutingTable) -> Predecessor {
+    Predecessor {
+        timeouts: table.longest.of_format_8(table.config.timeouts.port_hold_down),
+        ..Predecessor::default()
     }
 }
 

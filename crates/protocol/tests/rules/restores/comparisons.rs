@@ -142,6 +142,27 @@ fn a_backup_of_any_format_must_be_confirmed_and_no_older_build_can_lead_its_tier
 }
 
 #[test]
+fn a_tier_that_is_restored_over_one_of_format_8_waits_out_its_longer_lookups() {
+    let backup = ClusterState::founded(1, config("timeouts.udp = '5m'"), Some(8));
+    let mut lost = backup.clone();
+    edit(&mut lost, |config| config.timeouts.udp *= 2);
+    for survivor in [&backup, &lost] {
+        let restored = restore(&backup, survivor, Take::Backup);
+        assert_eq!(restored.table.longest.dns_ntp, survivor.config().timeouts.udp);
+    }
+}
+
+#[test]
+fn a_survivors_autoscaler_takes_over_the_size_that_the_backup_had() {
+    let mut backup = founded("");
+    backup.apply(&Record::Began { goal: api::Goal::Scale(1), instances: 1, key: None }, 0);
+    let mut lost = backup.clone();
+    edit(&mut lost, |it| it.autoscale = config("autoscale = { min = 3, max = 5 }").autoscale);
+    let wanted = restore(&backup, &lost, Take::Survivor).wanted.unwrap();
+    assert_eq!((wanted.instances, wanted.by_operator), (3, false));
+}
+
+#[test]
 fn a_log_that_was_only_migrated_needs_no_confirmation() {
     let migrated = ClusterState::founded(1, config(""), Some(7)).migrate(2, 0);
     assert!(!Bench::leading(migrated).review().is_awaited);
