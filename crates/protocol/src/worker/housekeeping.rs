@@ -21,9 +21,6 @@ const LOAD_WINDOW: Duration = Duration::from_millis(500);
 const FINAL_COPY: Duration = Duration::from_millis(1);
 const LONGEST_PUT_OFF: Duration = Duration::from_millis(100);
 const FREE_AGAIN: Duration = Duration::from_millis(1);
-const QUERIES_EVERY: Duration = Duration::from_millis(100);
-/// How many lasting queries all workers together may report each time, so that a flood of them does not hold up the leader.
-const QUERIES_PER_REPORT: usize = 10_000;
 
 #[derive(Default)]
 pub struct Housekeeping {
@@ -32,7 +29,6 @@ pub struct Housekeeping {
     tick_at: Time,
     measure_at: Time,
     report_at: Time,
-    queries_at: Time,
     shrink_at: Time,
     /// Whether some switch was silent at the last report.
     misses_a_switch: bool,
@@ -131,15 +127,6 @@ impl Life<'_> {
             let Counts { reporter, refused, dropped, .. } = self.counts;
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
                 self.membership.tell_coordinators(news);
-            }
-        }
-        if now >= housekeeping.queries_at {
-            housekeeping.queries_at = now + QUERIES_EVERY;
-            let all_slots = self.membership.table().slots.len().max(1);
-            let most = (QUERIES_PER_REPORT * slots.count().max(1)).div_ceil(all_slots);
-            let report = cx.lasting_queries.take_report(now, most);
-            if !report.is_empty() {
-                self.membership.tell_coordinators(News::LastingQueries(report));
             }
         }
         if now >= housekeeping.shrink_at {
