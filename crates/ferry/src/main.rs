@@ -86,7 +86,7 @@ enum Command {
     Tenant(commands::tenant::Args),
     /// List or change VIPs, their backends, and port forwards.
     Vip(commands::vip::Args),
-    /// Take dead switches out of the table, so that nothing waits for them.
+    /// Confirm that switches or an instance are dead, so that nothing waits for them.
     Forget(commands::forget::Args),
     /// Make, show, replace or revoke a tier's keys.
     Keys(commands::keys::Args),

@@ -96,7 +96,7 @@ impl Transcript {
             Record::SendersHeld(pairs) => step(format_args!("held only for {pairs:?}")),
             Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),
             Record::PortsQuiet(ports) => step(format_args!("quiet {ports:?}")),
-            Record::TenantsRefused(_) => {}
+            Record::TenantsRefused(_) | Record::FencedNews(_) => {}
             Record::Spread => step(format_args!("spread")),
             Record::TimeoutsFell => step(format_args!("timeouts fell")),
             Record::Health { verdicts } => step(format_args!(

@@ -111,6 +111,11 @@ pub enum Request {
         switch: SwitchId,
         key: Option<String>,
     },
+    /// Takes the operator's word that an instance which has failed is not merely paused. Answers with the status.
+    ForgetInstance {
+        instance: InstanceId,
+        key: Option<String>,
+    },
     /// Says whether the tier waits for `Confirm`, and what the choices are.
     Review,
     /// Lets a tier go on that waits for the operator's word. Answers with the status.
@@ -161,6 +166,7 @@ impl Request {
             | Self::RemoveVip { key, .. }
             | Self::Kill { key, .. }
             | Self::Confirm { key, .. }
+            | Self::ForgetInstance { key, .. }
             | Self::Forget { key, .. } => key.as_deref(),
             Self::DryRun(_)
             | Self::Operation(_)

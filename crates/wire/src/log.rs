@@ -212,6 +212,8 @@ pub enum Record {
     Aged(Epoch),
     /// Only [these senders](RoutingTable::held_senders) may be those of these held ports' earlier flows. Since format 8.
     SendersHeld(Vec<[std::net::SocketAddrV4; 2]>),
+    /// Since format 9.
+    FencedNews(crate::fenced::FencedNews),
     /// The operator has confirmed the configuration of a tier that takes over from a lost log. Since format 9.
     Confirmed {
         /// The version of each survivor's configuration that the leader knew, by its history.

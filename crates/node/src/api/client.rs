@@ -315,6 +315,11 @@ impl Client {
         self.call(Method::DELETE, &tenant_path(name, author()), NO_BODY)
     }
 
+    /// Says that an instance which has failed will never run again.
+    pub fn forget_instance(&self, instance: ferry_wire::InstanceId) -> Result<Status, Error> {
+        self.call(Method::POST, &format!("/v1/instances/{instance}/forget"), NO_BODY)
+    }
+
     /// Takes a switch that is not running out of the table.
     pub fn forget(&self, switch: SwitchId) -> Result<Status, Error> {
         self.call(Method::POST, &format!("/v1/switches/{switch}/forget"), NO_BODY)

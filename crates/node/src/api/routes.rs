@@ -28,6 +28,7 @@ pub fn router(asker: Asker) -> Router {
         .route("/v1/history", get(history))
         .route("/v1/config", get(config).put(configure))
         .route("/v1/switches/{id}/forget", post(forget))
+        .route("/v1/instances/{id}/forget", post(forget_instance))
         .merge(super::confirmation::router())
         .merge(keys::router())
         .merge(looking::router())
@@ -177,10 +178,25 @@ async fn forget(asker: Asker, headers: HeaderMap, id: Result<Path<u16>, PathReje
         .map(|status| Json(*status))
 }
 
+/// Say that an instance which has failed will never run again, so that its successors may use the ports that it had.
+#[utoipa::path(
+    post, path = "/v1/instances/{id}/forget", params(("id" = u16, Path, maximum = 65535), Keyed),
+    responses((status = 200, body = Status, description = "The log has it")),
+)]
+async fn forget_instance(
+    asker: Asker,
+    headers: HeaderMap,
+    id: Result<Path<u16>, PathRejection>,
+) -> Answer<Status> {
+    let instance = ferry_wire::InstanceId(id?.0);
+    ask!(asker, Request::ForgetInstance { instance, key: key(&headers)? } => Status)
+        .map(|status| Json(*status))
+}
+
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Ferry", description = "Any coordinator answers. A viewer's token can use all that changes nothing, but cannot read the configuration."),
-    paths(init, begin, operation, plan, cancel, status, history, config, configure, forget),
+    paths(init, begin, operation, plan, cancel, status, history, config, configure, forget, forget_instance),
     components(schemas(Problem)),
     security(("token" = [])),
 )]

@@ -192,6 +192,7 @@ fn every_documented_endpoint_needs_a_token_and_every_change_the_operators() {
             "POST /v1/confirm",
             "POST /v1/flows/kill",
             "POST /v1/init",
+            "POST /v1/instances/{id}/forget",
             "POST /v1/operations",
             "POST /v1/switches/{id}/forget",
             "POST /v1/upgrade/finalize",

@@ -1,9 +1,12 @@
-//! Logs when a failover's hold-downs have ended. A worker that joins later cannot date it, and would take it to be recent.
+//! Logs when a failover's hold-downs have ended, and those of a fenced worker that has stopped since. A worker that joins later
+//! cannot date either, and would take it to be recent.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferry_wire::fenced::FencedNews;
 use ferry_wire::log::Record;
-use ferry_wire::table::RoutingTable;
+use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Epoch, Time};
 
 use crate::timing::with_drift;
@@ -17,10 +20,24 @@ pub struct Aging {
     look_at: Time,
     /// The lineage that will be old enough by then.
     awaited: Option<Epoch>,
+    /// When this leader first saw each version in which a fenced worker had stopped.
+    stops: BTreeMap<Version, Time>,
 }
 
 impl Aging {
     pub fn decide(&mut self, now: Time, table: &RoutingTable) -> Option<Record> {
+        self.age_stops(now, table).or_else(|| self.age_failovers(now, table))
+    }
+
+    fn age_stops(&mut self, now: Time, table: &RoutingTable) -> Option<Record> {
+        let versions = table.fenced_workers.iter().filter_map(|it| it.stopped_in);
+        self.stops = versions.map(|it| (it, self.stops.get(&it).copied().unwrap_or(now))).collect();
+        let wait = with_drift(table.config.timeouts.port_hold_down);
+        let (&version, _) = self.stops.iter().take_while(|&(_, &seen_at)| now - seen_at >= wait).last()?;
+        Some(Record::FencedNews(FencedNews::HoldDownEnded(version)))
+    }
+
+    fn age_failovers(&mut self, now: Time, table: &RoutingTable) -> Option<Record> {
         if now < self.look_at {
             return None;
         }
@@ -37,10 +54,35 @@ impl Aging {
 
 #[cfg(test)]
 mod tests {
-    use ferry_wire::table::Change;
-    use ferry_wire::{ConfigFile, Owner, SlotId, VERSION};
+    use ferry_wire::table::{Applicant, Change, Member};
+    use ferry_wire::{ConfigFile, FORMATS, NodeId, Owner, SlotId, VERSION};
 
     use super::*;
+
+    #[test]
+    fn a_fenced_worker_stays_listed_for_a_hold_down_after_it_has_stopped() {
+        let config = ConfigFile::default().resolve([1, 2]).unwrap();
+        let mut table = RoutingTable { format: VERSION, ..RoutingTable::new(0, config) };
+        let (owner, address) = (Owner::NOBODY, ([10, 0, 0, 1], 1).into());
+        let applicant = Applicant { nonce: 0, process: 0, address, threads: 1, formats: FORMATS };
+        let member = Member { incarnation: owner.incarnation, applicant };
+        let joined = Change::Joined { node: NodeId::Worker(owner.worker), member };
+        table.apply(&joined);
+        table.apply(&Change::Fenced { owner, slots: vec![SlotId(0)] });
+        let mut aging = Aging::default();
+        let unlisted_at = (0..1000).find(|&second| {
+            if second == 500 {
+                table.apply(&joined);
+            }
+            if let Some(Record::FencedNews(news)) =
+                aging.decide(Time::ZERO + Duration::from_secs(second), &table)
+            {
+                table.apply(&Change::FencedNews(news));
+            }
+            table.fenced_workers.is_empty()
+        });
+        assert!(matches!(unlisted_at, Some(620..640)), "{unlisted_at:?}");
+    }
 
     #[test]
     fn each_failover_is_logged_as_aged_once_and_not_within_its_hold_down() {

@@ -1,8 +1,9 @@
 //! Turns an operator's request for a change into records, or refuses it.
 
 use ferry_wire::api::Request;
+use ferry_wire::fenced::FencedNews;
 use ferry_wire::log::{Record, Verdict};
-use ferry_wire::{NodeId, SwitchId};
+use ferry_wire::{InstanceId, NodeId, SwitchId};
 
 use super::admission::begin;
 use super::context::LeaderContext;
@@ -46,6 +47,7 @@ pub fn decide(
         }
         Request::Confirm { confirmation, .. } => super::confirmation::decide(context, confirmation),
         Request::Forget { switch, .. } => forget(context, *switch),
+        Request::ForgetInstance { instance, .. } => forget_instance(cluster, *instance),
         _ => unreachable!("what changes nothing has been answered"),
     };
     let verdict = match decision.as_deref() {
@@ -62,6 +64,17 @@ pub fn decide(
 fn cancel(cluster: &ClusterState) -> Decision {
     cluster.running().ok_or("no operation is running")?;
     Ok(vec![Record::Cancelled])
+}
+
+/// A process that has since joined under its id is not the one that is meant.
+fn forget_instance(cluster: &ClusterState, instance: InstanceId) -> Decision {
+    if cluster.table.instances_that_may_wake().contains(&instance) {
+        Ok(vec![Record::FencedNews(FencedNews::Stopped(instance))])
+    } else if cluster.table.workers().any(|(owner, _)| owner.worker.instance() == instance) {
+        Err(format!("instance {instance} is a member; if it is dead, try again once it has failed over"))
+    } else {
+        Ok(Vec::new())
+    }
 }
 
 /// Ends a takeover's wait for the switch, and takes it out of the table. One that died as it joined needs both.
