@@ -83,6 +83,8 @@ reasons! {
     Late = "late",
     /// It is one tenant's ICMP error about another's flow.
     WrongSource = "wrong_source",
+    /// It is a reply that has waited for so long that no clock can tell whether its flow had opened when it came.
+    DoubtfulAge = "doubtful_age",
 }
 
 impl From<packet::Error> for Discard {

@@ -96,64 +96,25 @@ fn an_answer_that_arrived_within_the_hold_down_reaches_no_other_tenant_though_it
 
 const RESOLVER: SocketAddrV4 = SocketAddrV4::new(std::net::Ipv4Addr::new(198, 51, 100, 1), 53);
 
-/// A switch has been silent for an hour when a query is made. Its answer seems to have come at once, but may have come
-/// so much sooner if a clock has changed its rate.
-fn passes_in_doubt(
-    udp: fn(SocketAddrV4, SocketAddrV4) -> Vec<u8>,
-    mut tier: Tier,
-    config: &Config,
-    doubt: Duration,
-) -> bool {
-    let port = tier.maps(&udp(nth(TENANT, 1), RESOLVER));
-    tier.cx.lag = Duration::from_secs(3600);
-    tier.expire();
-    let mut tier = moved(tier, config, Duration::ZERO);
-    (tier.cx.lag, tier.cx.age_doubt) = (Duration::from_secs(3600), doubt);
-    let mut packet = udp(RESOLVER, port);
-    let lookup = tier.cx.policy.classify(Outside, &packet).unwrap();
-    tier.slots[0].process(&lookup, &mut packet, &mut tier.cx) == Verdict::Forward(Tenants)
-}
-
+/// A switch has been silent for an hour when a flow opens, on a port that no slot remembers any other client of. The reply seems
+/// to have come five seconds later, but may have come so much sooner if a clock has changed its rate.
 #[test]
-fn an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_is_for_the_ports_last_client() {
-    let passes = [0, 4, 6].map(|doubt| {
-        let (mut tier, config) = with_one_port_left();
-        tier.maps(&udp(TENANT, RESOLVER));
-        tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
-        tier.cx.lag = Duration::from_secs(10);
-        tier.expire();
-        passes_in_doubt(udp, tier, &config, Duration::from_secs(doubt))
-    });
-    assert_eq!(passes, [true, false, false]);
-}
-
-#[test]
-fn so_while_a_switch_is_silent_a_query_gets_a_port_that_has_had_no_client_lately() {
+fn a_reply_is_refused_and_counted_if_a_clock_that_changed_its_rate_could_hide_that_it_came_before_its_flow() {
     for udp in [udp, other_udp] {
-        let config = config(1);
-        let mut tier = Tier::new(&config);
-        let ask = |tier: &mut Tier, from| {
-            Vec::from_iter((from..from + 1000).map(|n| tier.maps(&udp(nth(TENANT, n), RESOLVER))))
-        };
-        let old = ask(&mut tier, 0);
-        tier.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
-        (tier.cx.lag, tier.cx.timeout) = (Duration::from_secs(10), Duration::from_secs(9));
-        tier.expire();
-        assert!(ask(&mut tier, 1000).iter().all(|port| !old.contains(port)));
-    }
-}
-
-/// Those do not cover a successor's first eighth of the ports, so it must have used that up.
-#[test]
-fn or_within_a_dead_owners() {
-    for udp in [udp, other_udp] {
-        let config = Config { timeouts: Timeouts::default(), ..config(1) };
-        let passes = [(0, 6), (9000, 4), (9000, 6)].map(|(others, doubt)| {
-            let mut successor = Tier::starting(after_deaths(1, &config), &config);
-            successor.wait(config.timeouts.port_hold_down + Duration::from_secs(5));
-            (0..others).for_each(|n| _ = successor.maps(&udp(nth(TENANT, n + 2), RESOLVER)));
-            passes_in_doubt(udp, successor, &config, Duration::from_secs(doubt))
+        let verdicts = [0, 4, 6].map(|doubt| {
+            let config = config(1);
+            let mut tier = Tier::new(&config);
+            tier.wait(Duration::from_secs(3600));
+            tier.cx.lag = Duration::from_secs(3600);
+            let port = tier.maps(&udp(TENANT, RESOLVER));
+            tier.wait(Duration::from_secs(5));
+            let mut tier = moved(tier, &config, Duration::ZERO);
+            (tier.cx.lag, tier.cx.age_doubt) = (Duration::from_secs(3600), Duration::from_secs(doubt));
+            let mut packet = udp(RESOLVER, port);
+            let lookup = tier.cx.policy.classify(Outside, &packet).unwrap();
+            tier.slots[0].process(&lookup, &mut packet, &mut tier.cx)
         });
-        assert_eq!(passes, [true, true, false]);
+        let (passed, refused) = (Verdict::Forward(Tenants), Verdict::Reply(Outside, Discard::DoubtfulAge));
+        assert_eq!(verdicts, [passed, passed, refused]);
     }
 }

@@ -50,6 +50,10 @@ impl Lapses {
         if void.any(|lapse| lapse.has_excused_a_refusal) { Err(()) } else { Ok(()) }
     }
 
+    pub fn reopenings(&self) -> impl Iterator<Item = Time> {
+        self.lapses.iter().map(|lapse| lapse.reopened_at)
+    }
+
     /// Whether a reply that arrived then was for no live flow.
     pub fn excuse_refusal(&mut self, arrived_at: Time) -> bool {
         let covers = |lapse: &&mut Lapse| {

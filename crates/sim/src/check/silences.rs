@@ -154,6 +154,13 @@ impl Silences {
         self.overflows.clear();
     }
 
+    /// When the earliest silence began that may have kept a switch's clock from a worker at `time`. With none, that time itself.
+    pub fn unheard_since(&self, time: Time) -> Time {
+        let spans =
+            self.spans.iter().filter(|span| !span.is_of_control && span.prolong(time, self.recovery) > time);
+        spans.map(|span| span.from).fold(time, Time::min)
+    }
+
     /// When every worker must have a table that was due at `time`. It needs no switch for that.
     pub fn all_are_told_by(&self, time: Time) -> Time {
         let spans = self.spans.iter().filter(|span| !span.stops_switches);

@@ -44,135 +44,80 @@ fn a_flow_lives_on_though_it_moves_to_a_slower_clock_while_its_packet_waits() {
     script.end();
 }
 
+/// Nobody can tell it from a late reply to the port's last client, with a clock that changed its rate meanwhile.
 #[test]
-fn an_answer_passes_though_its_flow_moves_to_a_faster_clock_while_it_waits() {
-    let mut script = with_a_clock_at(96);
-    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).wait(s(2));
-    assert!(script.counter(B, "refused_total") == 0, "an answer that came at once was refused");
-    script.end();
+fn a_reply_that_came_as_its_flow_opened_and_has_waited_long_is_refused_and_counted() {
+    for class in [Class::Query, Class::Udp] {
+        let mut script = with_a_clock_at(100);
+        let flow = script.wait(s(60)).world.traffic.ask(SlotId(0), class);
+        script.wait(ms(10)).move_while_a_packet_waits(flow, SERVER).wait(s(2));
+        let counters = script.world.nodes.iter().find(|node| B == node.id.into()).unwrap().counters().0;
+        let refusals = counters.iter().filter(|it| it.name == "refused_total" && it.value > 0);
+        assert_eq!(Vec::from_iter(refusals.map(|it| (it.reason, it.value))), [(Some("doubtful_age"), 1)]);
+        script.end();
+    }
+}
+
+/// A's clock runs at this rate. Its one flow has been open for a fifth of `wait` when a switch freezes, and gets a reply.
+fn with_a_reply_waiting(percent: u64, wait: Duration) -> Script {
+    let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(1) };
+    setup.config.timeouts.udp = s(120);
+    let mut script = with_clocks(setup, A, percent);
+    let flow = script.world.traffic.ask(SlotId(0), Class::Udp);
+    script.wait(wait / 5).now(&SWITCHES[..1], Harm::Freeze, wait);
+    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    script
+}
+
+impl Script {
+    fn end_with_no_refusal(&mut self) {
+        assert_eq!([A, B].map(|worker| self.counter(worker, "refused_total")), [0; 2]);
+        self.end();
+    }
+}
+
+#[test]
+fn a_reply_passes_if_its_flow_had_been_open_for_a_fifth_of_its_wait_though_it_moves_to_another_clock() {
+    for percent in [96, 104] {
+        let mut script = with_a_reply_waiting(percent, s(40));
+        assert_eq!(script.wait(s(35)).begin(Goal::Drain(InstanceId(0))).wait(s(7)).serving(), [1]);
+        script.end_with_no_refusal();
+    }
 }
 
 /// The slot goes to and fro between two workers, once every four seconds.
 #[test]
 fn and_though_it_moves_many_times() {
-    let (mut script, moves) = (with_a_clock_at(96), 40);
-    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4) * moves + s(1));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+    let moves = 40;
+    let mut script = with_a_reply_waiting(96, s(4) * moves + s(1));
     for owner in [0, 1].into_iter().cycle().take(moves as usize) {
         script.wait(s(3)).begin(Goal::Fill(InstanceId(1 - owner)));
         script.wait(ms(100)).begin(Goal::Drain(InstanceId(owner))).wait(ms(900));
         assert_eq!(script.serving(), [1 - owner]);
     }
-    assert_eq!(script.wait(s(2)).counter(A, "refused_total"), 0);
-    script.end();
+    script.wait(s(2)).end_with_no_refusal();
 }
 
-/// B starts during the freeze, and has the slot for half a minute. The two switches that it heard then start again.
-/// The query is made so long after A has handed over to B, or else before the freeze.
-fn ask_before_every_other_switch_starts_again(after: Option<Duration>) {
-    let mut script = Script::silent(Setup::plain(1), 0);
-    let ask = |script: &mut Script| {
+#[test]
+fn and_though_its_last_owner_and_every_other_switch_and_coordinator_have_started_again() {
+    let mut script = with_a_reply_waiting(100, s(60));
+    script.wait(s(35)).now(&[&SWITCHES[1..], &COORDINATORS[..], &[B]].concat(), Harm::Crash, ms(10));
+    while script.wait(ms(10)).serving() != [1] {
+        script.begin(Goal::Drain(InstanceId(0)));
+    }
+    script.wait(s(27)).end_with_no_refusal();
+}
+
+#[test]
+fn any_reply_passes_that_has_waited_for_four_seconds() {
+    for percent in [96, 104] {
+        let mut script = with_a_clock_at(percent);
         let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-        assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
-        flow
-    };
-    let flow = ask(script.wait(s(1)));
-    script.now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[B], Harm::Crash, ms(10));
-    script.world.traffic.switches = vec![SwitchId(1)];
-    if after.is_none() {
+        script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(4));
         script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
+        assert_eq!(script.wait(s(3)).begin(Goal::Drain(InstanceId(0))).wait(s(2)).serving(), [1]);
+        script.end_with_no_refusal();
     }
-    assert_eq!(script.wait(s(2)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
-    if let Some(after) = after {
-        let flow = ask(script.wait(after));
-        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    }
-    script.wait(s(30) - after.unwrap_or_default()).begin(Goal::Drain(InstanceId(1))).wait(s(1));
-    assert_eq!(script.serving(), [2]);
-    SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
-    script.run_on(s(10));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-#[test]
-fn and_though_every_switch_that_an_earlier_owner_heard_has_started_again() {
-    ask_before_every_other_switch_starts_again(None);
-}
-
-/// A hands over when the switch has been silent for only a second.
-#[test]
-fn and_though_the_first_move_came_sooner() {
-    let mut script = Script::silent(Setup::plain(1), 0);
-    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[B], Harm::Crash, ms(10));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    for owner in [0, 1] {
-        script.wait(s(1) + s(30) * owner.into()).begin(Goal::Drain(InstanceId(owner))).wait(s(1));
-        assert_eq!(script.serving(), [owner + 1]);
-    }
-    SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
-    script.run_on(s(10));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-#[test]
-fn and_though_it_came_halfway_through_the_tenure_of_that_owner() {
-    ask_before_every_other_switch_starts_again(Some(s(15)));
-}
-
-/// B never hears the frozen switch, and has the slot for 35 s. C starts so long before that switch wakes, and takes it over.
-fn ask_before_the_last_owner_starts(head_start: Duration) {
-    let mut script = Script::silent(Setup::plain(1), 0);
-    let wakes_at = script.wait(s(1)).world.now + s(40);
-    script.now(&SWITCHES[..1], Harm::Freeze, s(40)).now(&[B], Harm::Crash, ms(10));
-    script.now(&[C], Harm::Crash, s(40) - head_start).world.traffic.switches = vec![SwitchId(1)];
-    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
-    let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
-    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    script.wait(wakes_at - script.world.now - head_start + ms(20)).begin(Goal::Drain(InstanceId(1)));
-    assert_eq!(script.wait(head_start - ms(25)).serving(), [2]);
-    script.run_on(s(2));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-#[test]
-fn an_answer_passes_though_its_slots_last_owner_started_while_it_waited() {
-    ask_before_the_last_owner_starts(s(3));
-}
-
-/// It has one reading of each switch's clock, which gives no rate.
-#[test]
-fn and_though_that_owner_has_only_just_started() {
-    ask_before_the_last_owner_starts(ms(100));
-}
-
-/// B never hears the frozen switch, and has the slot for 35 s. It hands over to C, and the other switches start again.
-/// C then hands back to A, which has started since and has heard only their new lives.
-#[test]
-fn and_though_the_last_owner_has_heard_no_life_of_a_switch_that_the_earlier_one_has() {
-    let script = &mut with_an_answer_waiting_at_b();
-    assert_eq!(script.begin(Goal::Drain(InstanceId(1))).wait(s(1)).serving(), [2]);
-    SWITCHES[1..].iter().for_each(|&switch| _ = script.now(&[switch], Harm::Crash, ms(10)).wait(s(4)));
-    script.now(&[A], Harm::Crash, ms(10)).wait(s(4)).begin(Goal::Fill(InstanceId(0)));
-    assert_eq!(script.wait(ms(100)).begin(Goal::Drain(InstanceId(2))).wait(s(1)).serving(), [0]);
-    script.run_on(s(15));
-    assert!(script.counter(A, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-/// A switch is frozen for 60 s. B never hears it, and has had the slot for 35 s when this returns.
-fn with_an_answer_waiting_at_b() -> Script {
-    let mut script = Script::silent(Setup::plain(1), 0);
-    script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
-    script.world.traffic.switches = vec![SwitchId(1)];
-    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
-    let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
-    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    script.wait(s(20));
-    script
 }
 
 /// Restarts the other switches, and drains B so long `after`. If C restarts too, the drain also waits until the leader has found it
@@ -193,141 +138,6 @@ fn restart_and_drain_b(script: &mut Script, also: &[Site], after: Duration) {
         assert!(script.world.now - began < ms(250), "C has had time to learn the switches' rates");
     }
     script.wait(began + after - script.world.now).begin(Goal::Drain(InstanceId(1)));
-}
-
-/// The other switches start again together, so B has no rate against their new lives when it hands over.
-fn final_copy_as_the_other_switches_start_again(mut script: Script, also: &[Site], after: Duration) {
-    restart_and_drain_b(&mut script, also, after);
-    assert_eq!(script.wait(s(5)).serving(), [2]);
-    script.run_on(s(20));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-#[test]
-fn and_though_the_earlier_one_handed_over_as_the_other_switches_started_again() {
-    for after in [30, 200, 400, 600].map(ms) {
-        final_copy_as_the_other_switches_start_again(with_an_answer_waiting_at_b(), &[], after);
-    }
-}
-
-/// The answer came while A had the slot, and A has left its last reading of the frozen switch.
-#[test]
-fn an_answer_needs_no_rate_of_the_owners_after_the_one_that_it_came_to() {
-    let mut script = Script::silent(Setup::plain(1), 0);
-    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(36)).serving(), [1]);
-    final_copy_as_the_other_switches_start_again(script, &[C], ms(30));
-}
-
-/// The coordinators start again too, so the last two owners have a rate against no clock in common.
-#[test]
-fn nor_any_against_the_leader() {
-    let mut script = Script::silent(Setup::plain(1), 0);
-    let flow = script.wait(s(1)).world.traffic.ask(SlotId(0), Class::Query);
-    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(36)).serving(), [1]);
-    script.now(&[&SWITCHES[1..], &COORDINATORS[..], &[C]].concat(), Harm::Crash, ms(10));
-    while script.wait(ms(10)).serving() != [2] {
-        script.begin(Goal::Drain(InstanceId(1)));
-    }
-    script.run_on(s(25));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-/// The two owners have a rate against no switch in common.
-#[test]
-fn and_though_the_last_one_started_with_them() {
-    let mut script = with_an_answer_waiting_at_b();
-    // So that only C can be the next owner.
-    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(3));
-    final_copy_as_the_other_switches_start_again(script, &[C], ms(30));
-}
-
-/// Nor would they against any other clock, but the move waits for the witnesses, and they are heard by then.
-#[test]
-fn and_though_the_coordinators_did_too() {
-    (0..8).for_each(|step| start_all_again_after(ms(30) * step));
-}
-
-/// B hears none of the new switches and coordinators for long enough to time their clocks before it hands over.
-#[test]
-fn and_though_the_earlier_owner_had_no_time_to_hear_them() {
-    let mut script = with_an_answer_waiting_at_b();
-    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(3));
-    script.now(&[&SWITCHES[1..], &COORDINATORS[..], &[C]].concat(), Harm::Crash, ms(10));
-    while script.wait(ms(10)).serving() != [2] {
-        script.begin(Goal::Drain(InstanceId(1)));
-    }
-    script.run_on(s(25));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-/// B hears no switch from then on, and the new leader too briefly to time its clock.
-// Known issue: journal/bugs/drifting-ages.md
-#[test]
-#[should_panic(expected = "an answer that came at once was refused")]
-fn and_though_the_earlier_owner_can_time_no_clock_that_the_last_one_knows() {
-    let mut script = with_an_answer_waiting_at_b();
-    script.now(&[A], Harm::Crash, FOR_GOOD).skip(s(3)).now(&[B], cut(&SWITCHES), s(5));
-    script.now(&[&SWITCHES[1..], &COORDINATORS[..], &[C]].concat(), Harm::Crash, ms(10));
-    while script.wait(ms(10)).serving() != [2] {
-        script.begin(Goal::Drain(InstanceId(1)));
-    }
-    let at = |words| script.world.transcript.lines.iter().rfind(|(_, line)| line.contains(words)).unwrap().0;
-    let heard_for = at("worker 1.0 releases") - at("leads in term");
-    assert!(heard_for < ms(500), "B has heard the leader for {heard_for:?}");
-    script.run_on(s(25));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-/// Which of them comes back first depends on the moment.
-fn start_all_again_after(delay: Duration) {
-    let mut script = with_an_answer_waiting_at_b();
-    script.wait(delay);
-    script.now(&SWITCHES[1..], Harm::Crash, ms(10)).now(&[C], Harm::Crash, ms(10)).now(
-        &COORDINATORS,
-        Harm::Crash,
-        ms(10),
-    );
-    while script.wait(ms(10)).serving() != [2] {
-        script.begin(Goal::Drain(InstanceId(1)));
-    }
-    script.run_on(s(25));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-/// These switches stop, but for their part as witnesses. A starts again, has the slot for 35 s, and hands it to C.
-/// The answer comes too long after A's first life for that one's last reading to date it.
-fn final_copy_from_an_owner_that_never_heard_the_switch(stopped: &[Site]) {
-    let mut script = Script::silent(Setup::plain(1), 0);
-    script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(80)).now(&[B], Harm::Crash, ms(10));
-    script.world.traffic.switches = vec![SwitchId(1)];
-    assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(21)).serving(), [1]);
-    let flow = script.world.traffic.ask(SlotId(0), Class::Query);
-    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
-    script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-    script.now(&[A], Harm::Crash, s(6)).wait(s(5)).spare_the_witnesses();
-    script.now(stopped, cut(&[&COORDINATORS[..], &[A, B, C]].concat()), s(49));
-    script.wait(s(5)).begin(Goal::Fill(InstanceId(0)));
-    assert_eq!(script.wait(ms(100)).begin(Goal::Drain(InstanceId(1))).wait(s(35)).serving(), [0]);
-    assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(s(2)).serving(), [2]);
-    script.run_on(ms(6890));
-    script.now(stopped, Harm::Crash, ms(10)).run_on(ms(8110));
-    assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
-}
-
-#[test]
-fn an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches() {
-    final_copy_from_an_owner_that_never_heard_the_switch(&[]);
-}
-
-/// As in seed 70000509400001482. A has a rate against no clock but the leader's.
-#[test]
-fn and_though_it_heard_no_switch_at_all() {
-    final_copy_from_an_owner_that_never_heard_the_switch(&SWITCHES[1..]);
 }
 
 /// Queries take half of the ports that the slot has for one resolver. Each is answered again just before its hold-down ends,
@@ -489,9 +299,7 @@ fn nor_does_one_whose_hold_down_was_over_before_the_switch_fell_silent() {
 }
 
 /// Other UDP has no identifier by which to tell whose reply it is.
-// Known issue: journal/bugs/changed-rate.md
 #[test]
-#[should_panic(expected = "the others reached other tenants")]
 fn nor_does_such_a_reply_to_other_udp() {
     reply_late_while_a_clock_changes(Class::Udp, SWITCHES[0], [109, 91], s(6), false);
 }
@@ -562,25 +370,5 @@ fn and_after_a_longer_one_if_it_came_early_in_that() {
 fn and_after_a_longer_one() {
     for (before, after, moves) in [(0, 20, false), (14, 12, false), (14, 3, true)] {
         answer_on_ports_just_reused(s(before), s(after), moves);
-    }
-}
-
-/// It has another rate for most of the time that B hears it, and is true from when C starts. The switches' clocks are true.
-#[test]
-fn an_answer_passes_though_the_leaders_clock_changes_its_rate() {
-    for percent in [92, 109] {
-        let mut script = Script::silent(Setup::plain(1), 0);
-        script.wait(s(1)).now(&SWITCHES[..1], Harm::Freeze, s(60)).now(&[B], Harm::Crash, ms(10));
-        script.world.traffic.switches = vec![SwitchId(1)];
-        COORDINATORS.iter().for_each(|&site| _ = script.set_clock(site, percent));
-        assert_eq!(script.wait(s(4)).begin(Goal::Drain(InstanceId(0))).wait(s(1)).serving(), [1]);
-        let flow = script.wait(s(15)).world.traffic.ask(SlotId(0), Class::Query);
-        assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
-        script.world.traffic.talk_through(flow, SERVER, SwitchId(0));
-        script.wait(s(30)).now(&[C], Harm::Crash, ms(10));
-        COORDINATORS.iter().for_each(|&site| _ = script.set_clock(site, 100));
-        assert_eq!(script.wait(s(5)).begin(Goal::Drain(InstanceId(1))).wait(s(1)).serving(), [2]);
-        script.run_on(s(10));
-        assert!(script.counter(C, "refused_total") == 0, "an answer that came at once was refused");
     }
 }
