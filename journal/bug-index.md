@@ -471,8 +471,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## The age of packets
 
-- [changed-rate](bugs/changed-rate.md) (**open**): a clock that changes its rate unseen makes a very late answer look prompt
-- [drifting-ages](bugs/drifting-ages.md) (**open**): after a long wait and a move, an answer is judged by the wrong clock
+- [changed-rate](bugs/changed-rate.md): a clock that changes its rate unseen makes a very late answer look prompt
+- [drifting-ages](bugs/drifting-ages.md) (**limit**): after a long wait and a move, an answer is judged by the wrong clock
 - [early-packet](bugs/early-packet.md): a switch takes a packet from before it joined, and its flow is remapped
 - [faster-owner](bugs/faster-owner.md): a UDP flow that moves to a slower clock while its packet waits is remapped
 - [forgotten-resignation](bugs/forgotten-resignation.md) (**open**): a recovered switch vouches that no other has joined, though it had resigned

@@ -1,20 +1,20 @@
 +++
-status = "open"
+status = "limit"
 severity = "low"
 breaks = ["D52"]
-harm = "lost packets"
-summary = "UDP answers that have waited for seconds in a silent switch can be refused."
-when = "A switch is frozen or cut off for over five seconds. Meanwhile ports towards one server run short, or slots move while the other switches and the coordinators restart."
-effect = "UDP answers that have waited in it can be refused."
-remedy = "Do not restart other switches while one is silent."
+when = "A switch is frozen or cut off for over four seconds, and a UDP or ping reply reaches it just after the reply's flow has opened: within a fifth of that silence at most."
+effect = "The reply is refused, and counted as `doubtful_age`."
+remedy = "None is needed for a client that asks again."
 +++
 
 # drifting-ages: after a long wait and a move, an answer is judged by the wrong clock
 
-Part of it is mended. However clocks change their rates, no answer that came within its hold-down reaches another client, and no stream is remapped. A later answer can, [if a clock changes its rate](changed-rate.md). And an answer that has waited long may still be refused.
+Since [changed-rate](changed-rate.md) was mended, every reply of doubtful age is refused, so this happens more often than it did. It is not mended.
 
-A new flow now avoids a port that has had a client lately, once a switch has been silent for nine seconds. So the refusals in the table under Cost need a shortage of ports.
-`and_though_the_earlier_owner_can_time_no_clock_that_the_last_one_knows` in `crates/sim/tests/races/drift.rs` is the other case, and is expected to fail.
+**Why it is a limit.** Let a switch be frozen for 80 s, and a flow open 42 s into that. In one run the clocks are true, and its answer reaches the switch a second later. In the other the switch's clock gains 3.6 s and loses them again, and the same bytes
+come 3.6 s sooner, for the port's last client. No node reads that clock meanwhile, so all see the same in both runs. Whatever refuses the second must refuse the first. The argument needs clocks that may change their rates by a tenth.
+
+The sections from here on are the history of this bug.
 
 ## How it showed
 In 7 of 4,000 [wider seeds](../decisions/simulator.md#wider-seeds) with long faults and queries. An answer reached a switch just after its query had left, and waited there for 10 to 23 s while the slot moved. It was then refused, though its flow lived.
@@ -81,25 +81,11 @@ An ended query or echo takes nine bytes more for its hold-down, in memory and in
 A tenure has one more rate, and a leader's renewal a new field. That is one reason for format 6, to which [no upgrade keeps connections](format-upgrade.md).
 
 ## Tests
-- `a_late_answer_reaches_no_other_client_though_its_slot_moves_to_a_slower_clock`, `a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_slower_clock` and
-  `an_answer_passes_though_its_flow_moves_to_a_faster_clock_while_it_waits` in `crates/sim/tests/races/drift.rs`. Each failed before the fix.
-- `and_though_it_moves_many_times` and `a_packet_that_came_in_a_quarantine_is_refused_though_its_slot_moves_to_a_slower_clock` in `crates/sim/tests/races/drift.rs`.
-- `what_is_not_known_of_earlier_owners_only_widens_the_bounds`, `a_switch_whose_rate_has_changed_does_not_outvote_another` and
-  `an_owner_that_knew_a_silent_switch_makes_its_packets_seem_no_younger_and_those_of_its_tenure_no_older` in `crates/protocol/src/age/tenures.rs`.
-- `and_though_every_switch_that_an_earlier_owner_heard_has_started_again` and `an_answer_needs_no_rate_of_the_owners_after_the_one_that_it_came_to` in `crates/sim/tests/races/drift.rs`.
-- `earlier_tenures_go_ahead_of_the_pause` in `crates/protocol/tests/rules/moves.rs`.
-- `an_answer_passes_though_its_slots_last_owner_started_while_it_waited` in `crates/sim/tests/races/drift.rs`.
-- `and_though_it_came_halfway_through_the_tenure_of_that_owner`, `and_though_that_owner_has_only_just_started`, `and_though_the_last_owner_has_heard_no_life_of_a_switch_that_the_earlier_one_has` and
-  `and_though_the_earlier_one_handed_over_as_the_other_switches_started_again` in `crates/sim/tests/races/drift.rs`.
-- `and_though_the_last_one_started_with_them`, `a_late_answer_reaches_no_other_client_though_the_frozen_switchs_clock_changes_its_rate`, `nor_though_its_owners_clock_does` and
-  `a_stream_that_began_in_a_quarantine_is_an_orphan_though_the_frozen_switchs_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`. Each failed before its fix.
-- `an_answer_is_refused_if_a_clock_that_changed_its_rate_could_hide_that_it_is_for_the_ports_last_client` and `or_within_a_dead_owners` in `crates/flows/tests/slot/hold_down.rs`.
+- `a_late_answer_reaches_no_other_client_though_its_slot_moves_to_a_slower_clock` and `a_stream_that_began_in_a_quarantine_is_an_orphan_though_its_slot_moves_to_a_slower_clock` in `crates/sim/tests/races/drift.rs`.
+- `a_reply_passes_if_its_flow_had_been_open_for_a_fifth_of_its_wait_though_it_moves_to_another_clock` and `any_reply_passes_that_has_waited_for_four_seconds` in `crates/sim/tests/races/drift.rs`.
 - `the_limits_of_an_age_hold_however_rates_change` in `crates/protocol/src/age/clocks.rs`.
-- `an_answer_passes_though_an_earlier_owner_heard_only_the_other_switches` and `and_though_it_heard_no_switch_at_all` in `crates/sim/tests/races/drift.rs`.
-- `an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seconds` and `an_answer_passes_though_the_leaders_clock_changes_its_rate` in `crates/sim/tests/races/drift.rs`. Each failed before its fix.
+- `an_answer_to_a_port_that_was_just_reused_passes_after_a_silence_of_eight_seconds` in `crates/sim/tests/races/drift.rs`.
 - Expected to fail: `and_after_a_longer_one` in `crates/sim/tests/races/drift.rs`.
-
-A quarantine that runs from a lost packet goes by the least age that is possible. No race shows that across a move or a change of rate, nor the client that is refused again. The shipped program was not run with a long freeze on ports that had just been reused.
 
 ## The clock
 Nodes went by `CLOCK_BOOTTIME`, which a time daemon slews: chrony by up to a twelfth. That was the one ordinary way for a clock to change its rate. They now go by `CLOCK_MONOTONIC_RAW` plus the time spent suspended, at the cost of a second reading of a clock each time.
