@@ -102,7 +102,8 @@ fn idle_flows_end_when_their_backend_is_gone_or_their_route_is_removed() {
 
 #[test]
 fn every_flow_that_has_carried_a_packet_is_logged_though_its_instance_is_killed() {
-    let scene = Scene::new("");
+    // Only flows that do not wait for the log can carry a packet before the disk has their lines.
+    let scene = Scene::with_variables("", &[("FERRY_NAT_LOG_WAIT", "false")]);
     let signal_instances = |signal| {
         let names = scene.layout.processes().map(|process| process.to_string());
         names.filter(|name| name.starts_with("instance")).for_each(|name| scene.signal(&name, signal));

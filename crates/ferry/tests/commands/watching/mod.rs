@@ -40,10 +40,17 @@ struct Scene {
 
 impl Scene {
     fn new(settings: &str) -> Self {
+        Self::with_variables(settings, &[])
+    }
+
+    fn with_variables(settings: &str, variables: &[(&str, &str)]) -> Self {
         let (_turn, shell, socket) = (take_turn(), Shell::new(), hosts::bind());
         shell.write("ferry.toml", &format!("{settings}\n{}", hosts::settings(&socket)));
         let greeting = output(
-            shell.command("up ferry.toml").envs([("FERRY_NAT_LOG", "nat"), ("FERRY_LOG_FORMAT", "json")]),
+            shell
+                .command("up ferry.toml")
+                .envs([("FERRY_NAT_LOG", "nat"), ("FERRY_LOG_FORMAT", "json")])
+                .envs(variables.iter().copied()),
         );
         let folder = Folder::new(&shell.dir().join(".ferry")).unwrap();
         let layout = folder.layout().unwrap();
