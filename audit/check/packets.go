@@ -1,6 +1,7 @@
 package check
 
 import (
+	"maps"
 	"slices"
 
 	"ferry/audit/plan"
@@ -18,6 +19,7 @@ func (c *checker) checkLosses() {
 	for _, r := range c.refusals {
 		answers[way{r.Flow, r.Direction}] = append(answers[way{r.Flow, r.Direction}], r.At)
 	}
+	refusedAt := c.pairRefusals(answers)
 	for number := range c.packets {
 		p := &c.packets[number]
 		if p.arrived != 0 {
@@ -41,11 +43,39 @@ func (c *checker) checkLosses() {
 		} else if d := c.slots[f.slot].lateHeir(p); d != nil {
 			c.report.add(LateHeir, p.sent, "packet %d of flow %d %s through switch-%d got no answer, %s after instance-%d died and %s after its heir was due",
 				number, p.flow, f, p.switchID, p.sent-d.begin-c.options.Slack, d.instance, p.sent-d.due[p.switchID])
+		} else if answered, ok := refusedAt[number]; ok && p.flags&record.TooBig == 0 {
+			flight := span{p.sent, answered}
+			c.report.add(RefusedLate, p.sent, "packet %d of flow %d %s through switch-%d was refused after %s and not %s; its path, instances %v, waited %s for a core",
+				number, p.flow, f, p.switchID, flight.length(), inside.length(), c.path(f.slot, int(p.switchID), flight), c.stalled(f.slot, int(p.switchID), flight).within(flight))
 		} else {
 			c.report.add(Lost, p.sent, "packet %d (flags %02x) of flow %d %s through switch-%d; its path was instances %v%s",
 				number, p.flags, p.flow, f, p.switchID, c.path(f.slot, int(p.switchID), at(p.sent)), c.sheds.remark(int(p.switchID), inside))
 		}
 	}
+}
+
+// pairRefusals says when each packet that never came out was refused. A refusal does not name its packet, so this says
+// nothing of a flow's direction unless every such packet in it has a later refusal of its own.
+func (c *checker) pairRefusals(answers map[way][]instant) map[int]instant {
+	missing := map[way][]int{}
+	for number, p := range c.packets {
+		if w := (way{p.flow, p.direction}); p.arrived == 0 && len(answers[w]) > 0 {
+			missing[w] = append(missing[w], number)
+		}
+	}
+	refusedAt := map[int]instant{}
+	for w, numbers := range missing {
+		left, paired := answers[w], map[int]instant{}
+		for _, number := range numbers {
+			if index := slices.IndexFunc(left, func(t instant) bool { return t >= c.packets[number].sent }); index >= 0 {
+				paired[number], left = left[index], left[index+1:]
+			}
+		}
+		if len(paired) == len(numbers) {
+			maps.Copy(refusedAt, paired)
+		}
+	}
+	return refusedAt
 }
 
 // answeredInTime takes the waits on a packet's links off the delay of its refusal, but for those in the `uncounted` stalls.

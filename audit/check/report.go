@@ -26,6 +26,7 @@ const (
 	Mistranslated  Kind = "mistranslated"
 	Retired        Kind = "retired and given out"
 	Lost           Kind = "lost"
+	RefusedLate    Kind = "refused late"
 	Duplicated     Kind = "duplicated"
 	Reordered      Kind = "reordered"
 	Corrupted      Kind = "corrupted"

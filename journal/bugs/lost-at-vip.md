@@ -1,26 +1,32 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B8"]
-harm = "lost packets"
-summary = "Under faults, audits have lost a few UDP packets to a VIP that no switch shed."
-when = "Nodes fail and slots move under load. The exact trigger is not known."
-effect = "Up to 20 packets in five minutes neither come out nor are refused in time."
-remedy = "None is known."
+status = "mended"
 +++
 
-# lost-at-vip: audits lose a few UDP packets to a VIP, which no switch shed
+# lost-at-vip: audits count a few UDP packets of a VIP's flows as lost, which were refused late
 
 ## How it showed
 In an independent run of the project's check at 1f2b04bf, on 29 cores that ran nothing else. `audit:udp` (seed 714755) lost 20 packets, and `audit:mixed` (seed 604405) lost 3. Neither shed any.
-The four that the reports show were all UDP from a client to the VIP 198.51.100.1:80.
+The four that the reports show were all UDP of a flow to the VIP 198.51.100.1:80.
 
 ## Cause
-Not traced for those two runs. Six of nine other audits of that commit, with a development build on two to four cores, counted packets as lost that had in fact been refused late.
-The refusal had waited behind [a switch's backlog](slow-backlog.md) for longer than the 500 ms that the audit allows. These may be the same. Until a record shows that, they count as lost.
+The records of those two runs were not kept. Seed 714755 was run again with ad4df48b on three cores, and counted 15 as lost. None was: each has a refusal of its own in the record.
+
+Each was a backend's packet for a flow that had expired. The report names a flow by its client and its VIP, whichever end sent the packet, which is why they seemed to be packets to a VIP.
+The audit gives a refusal 50 ms, or 500 ms after a fault has mended, and called the packet lost after that. It holds a packet that passes to no such bound while a fault is on its path, or a node waits for a core.
+
+| packets | why the refusal was late | the packets that passed the same way at that moment |
+| --- | --- | --- |
+| 12 | They waited in a switch that was cut off for 6.9 s. Such a backlog [takes 575 ms to leave](slow-backlog.md), and the refusals came 2 to 161 ms too late. | About as late. |
+| 3 | The switch or the instance waited for a core. They were refused after 59 to 63 ms. | Took up to 60 to 70 ms. |
+
+The first of those is in the seed's own draws, so it would happen on idle cores too.
 
 ## Fix
-None is in this tree.
+The audit reports such a packet as `refused late`, which fails it just the same. It does so only if every missing packet of that flow and direction has a later refusal of its own, since a refusal does not name its packet.
+One of the 15 shares its flow with other missing packets, and is still called lost. The delay itself stays open, as [slow-backlog](slow-backlog.md).
+
+## Cost
+None. The product has not changed.
 
 ## Tests
-No quick test shows it, since its cause is not known. `tools/promises/run audit:udp audit:mixed` has shown it, in five minutes each.
+- `TestAPacketIsRefusedLateAndNotLostOnlyIfEveryMissingOneHasARefusal` in `audit/check/packets_test.go`

@@ -22,6 +22,7 @@ ROWS_OF = {
     "mistranslated": "D1 D2 D4 D13",
     "retired and given out": "D17 D70",
     "lost": "B8 B12 B15 D14 D32 D33 D39 D45 D52 D65 D66",
+    "refused late": "B14 D53",
     "duplicated": "B8",
     "reordered": "B9 B10",
     "corrupted": "D1",
