@@ -536,6 +536,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [format-upgrade](bugs/format-upgrade.md): no upgrade from one format to the next keeps connections
 - [lenient-judge](bugs/lenient-judge.md): the runner called a run with two owners invalid, and excused losses that no fault explains
+- [lost-at-vip](bugs/lost-at-vip.md): audits count a few UDP packets of a VIP's flows as lost, which were refused late
 - [matrix-sample](bugs/matrix-sample.md) (**open**): the sample of the fault matrix fails on a busy machine
 - [unlisted-queue](bugs/unlisted-queue.md): the judge reports as lost a queue that died with its owner
 
@@ -544,6 +545,5 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
-- [lost-at-vip](bugs/lost-at-vip.md) (**open**): audits lose a few UDP packets to a VIP, which no switch shed
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port

@@ -38,6 +38,14 @@ We first meant to treat a stalled instance as one that is cut off. But full disk
 flows for the sake of new ones. So a stalled instance is the last resort after a SIGTERM or a death, and none is drained if fewer than half would be left.
 The leader at first drained at once. When every disk stalled together, it then moved the first instance to report onto a spare that was about to. It now waits a second.
 
+## What was seen
+
+On a virtual disk whose syncs took 0.5 ms at the median, a tier of ad4df48b was upgraded while 550 flows opened in each second and slots kept moving. In four runs of five, all of about 33,000 packets
+came out once and in order, and moves took 4 to 7 waiting flows along. In the first run a second's worth of flows did not come out, and the run took two seconds longer. That is what a stall of the disk
+would do, and compilers shared it, but that run recorded neither refusals nor syncs. Slow syncs are now logged, and the case `nat-log:upgrade` tells the two apart.
+
+With a full disk of 256 KB, 1,300 of 100,000 new flows opened, all of them were on the disk, and the other 98,700 were refused.
+
 ## What stays
 
 The spool stays. It keeps the ends of flows through a kill, and all lines if the operator has chosen that nothing waits.

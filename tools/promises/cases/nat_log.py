@@ -1,5 +1,7 @@
 """`ferry who` is right, or says that it is not sure."""
 
+import os
+import re
 import shutil
 import time
 
@@ -127,3 +129,51 @@ def bad_disk(is_full, waits):
         is_whole = counted == 0 if waits else written() + counted >= 100000
         expect(is_whole, f"afterwards {written()} are written, and {counted} counted as lost")
         expect(len(t.ask(range(11, 21))) == 10, "ten new flows open")
+
+
+@case("nat-log:upgrade", "D87 D104", 70, needs_old=True)
+def upgrade():
+    """Flows keep opening while slots move between old and new instances, and after the upgrade is finalized."""
+    new, env = os.environ["FERRY"], NAT_LOG | {"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}
+
+    def open_flow(n):
+        for turn in range(3):
+            t.send(TENANTS, udp(tenant(n + 1), (SERVER[0], 9000 + n % 50), 3 * n + turn))
+
+    def move_slots():
+        for size in 3, 1, 2:
+            t.must(f"scale {size}")
+
+    with Tier(public=None, program=os.environ["OLD_FERRY"], env=env) as t:
+        with t.meanwhile(open_flow, 0.001) as flows:
+            for name in ["instance-0", *COORDINATORS, "instance-1", "instance-2"]:
+                t.signal("TERM", name)
+                require(eventually(lambda: not t.is_alive(name), 60), f"the old {name} does not leave")
+                t.start(name, program=new)
+                require(eventually(lambda: t.is_ready(name)), f"the new {name} does not join")
+                sleep(2)
+                if name.startswith("instance"):
+                    move_slots()
+        # The host sends to one switch alone, so it is silent while the switches restart.
+        sleep(1)
+        for name in SWITCHES:
+            t.signal("TERM", name)
+            require(eventually(lambda: not t.is_alive(name), 60), f"the old {name} does not leave")
+            t.start(name, program=new)
+            require(eventually(lambda: t.is_ready(name)), f"the new {name} does not join")
+        with t.meanwhile(lambda n: open_flow(len(flows) + n), 0.001) as more:
+            require(eventually(lambda: t.ferry("upgrade finalize", program=new)[0] == 0), "it is not finalized")
+            for _ in range(5):
+                move_slots()
+        sleep(1)
+        out, sent = passed(t.seen, OUTSIDE, UDP), 3 * (len(flows) + len(more))
+        numbers, refused = [s.number for s in out], len(passed(t.seen, TENANTS))
+        is_slow = any("a sync of the NAT log" in t.output(f"instance-{n}").read_text() for n in range(3))
+        require(not (refused and is_slow), "this machine's disk has stalled, so flows were rightly refused")
+        expect(sorted(numbers) == list(range(sent)), f"{len(numbers)} of {sent} packets come out once, {refused} refused")
+        expect(sorted(numbers, key=lambda n: n // 3) == sorted(numbers), "whether each flow's are in order")
+        text = "".join(path.read_text() for path in (t.dir / "nat").iterdir())
+        logged = set(re.findall(r'"mapping":"([^"]*)"', text))
+        missing = sum("%s:%d" % s.src not in logged for s in out)
+        expect(missing == 0, f"{missing} left with a port that is not in the log", "D87")
+        note(f"moves took {text.count('still_open')} flows along that were waiting for the log")
