@@ -163,6 +163,13 @@ fn a_survivors_autoscaler_takes_over_the_size_that_the_backup_had() {
 }
 
 #[test]
+fn the_only_advice_of_a_tier_that_waits_is_to_confirm_it() {
+    let mut bench = Bench::restored(&Tier::new("").cluster, 2);
+    let Response::Status(status) = bench.ask(api::Request::Status) else { panic!("there is no status") };
+    assert_eq!(Vec::from_iter(status.problems.iter().map(|it| &it.topic)), ["waiting", "slots"]);
+}
+
+#[test]
 fn a_log_that_was_only_migrated_needs_no_confirmation() {
     let migrated = ClusterState::founded(1, config(""), Some(7)).migrate(2, 0);
     assert!(!Bench::leading(migrated).review().is_awaited);
