@@ -493,12 +493,14 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
 - [forged-source](bugs/forged-source.md): a tenant's peer could use any source address
+- [fragment-size](bugs/fragment-size.md): fragments left larger than they came
 - [long-overload](bugs/long-overload.md): several seconds of overload delay packets by most of a minute
 - [nested-overlay](bugs/nested-overlay.md): a tenant's own overlay carried no TCP
 - [order-across-switches](bugs/order-across-switches.md) (**limit**): a flow's packets keep their order for each switch, and not across switches
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
 - [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
+- [small-mss](bugs/small-mss.md): segments were larger than their receiver's MSS
 - [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
 

@@ -40,3 +40,13 @@ fn packets_of_big_tcp_are_cut_like_any_other() {
 fn a_health_checks_request_reaches_a_backend_behind_a_syn_proxy_and_through_a_loss() {
     passes("guarded-backend");
 }
+
+#[test]
+fn no_segment_exceeds_its_connections_mss_even_after_a_move() {
+    passes("small-mss");
+}
+
+#[test]
+fn no_fragment_leaves_larger_than_those_that_came() {
+    passes("fragment-size");
+}
