@@ -15,6 +15,9 @@ The simulator's tests could run at idle priority beneath the lanes, which would 
 On eight cores of a machine that was otherwise full of compilers, the tests of the commands, the log and the real clients took about 950 s together, with one of the upgrades left out. Eight lanes would take two minutes for that.
 The races take about 25 core-minutes on each transport, and the seeds over 80, so the simulator is the greater part of the whole.
 
+Cargo builds incrementally by default, and the code that it then makes is slower. Thirty seeds took 4.0, 3.0 and 2.7 s of CPU in such a build, and 2.8, 2.1 and 1.9 s without, in alternate runs on a busy machine.
+The incremental build also had line tables, and left 6 GB of its own files. So `make test` turns it off, and `make check` keeps it.
+
 ## A wrong guess
 Every tier was believed to have a random loopback address. The tests of keys use 127.40.0.1, and five of them failed as soon as two ran at once. A fixed address in a later test would do the same, but only now and then.
 So each test in a lane has its own network namespace. Where none can be made, they run one at a time.
