@@ -16,7 +16,7 @@ The switch forgot the fragments' size when it joined them, and the worker cut by
 
 From format 9 on the switch tells the worker the largest fragment's size, in [a trailer](../decisions/in-a-cards-place.md), and no piece is larger. That is Linux's rule.
 
-Two kinds of packet still go by the route's MTU. A hairpinned one of 576 bytes or less has no hash to keep its fragments apart. One of the eight largest sizes, just under 65,000 bytes, has no room for a trailer.
+Two kinds of packet still go by the route's MTU. One of 576 bytes or less is taken to fit every link, and if it is hairpinned has no hash to keep its fragments apart. One of the eight largest sizes, just under 65,000 bytes, has no room for a trailer.
 
 ## Tests
 

@@ -129,10 +129,9 @@ impl Policy {
         }
     }
 
-    /// Whether a packet will come back, and is so short that it has no hash to keep its fragments apart.
-    pub fn must_stay_whole(&self, packet: &[u8]) -> bool {
-        ipv4::split(packet)
-            .is_ok_and(|(ip, ..)| ip.total_bytes.get() <= UNFRAGMENTED_BYTES && self.is_hairpinned(ip))
+    /// Whether a packet is too short to be cut as it came. If it came back, it would have no hash to keep its fragments apart.
+    pub fn is_always_whole(packet: &[u8]) -> bool {
+        packet.len() <= UNFRAGMENTED_BYTES.into()
     }
 
     /// Whether every worker reads [trailers](ferry_wire::packet::trailer).
