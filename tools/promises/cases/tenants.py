@@ -35,6 +35,12 @@ def fragments(packet: bytes, identification: int) -> list[bytes]:
     return random.sample(pieces, len(pieces))
 
 
+def with_checksum(packet: bytes) -> bytes:
+    """Without one, fragments are refused at an address that tenants share."""
+    field = checksum(packet[12:20] + struct.pack("!HH", UDP, len(packet) - 20) + packet[20:])
+    return packet[:26] + (field if any(field) else b"\xff\xff") + packet[28:]
+
+
 def send_round(t: Tier, turn: int, publics: dict[tuple[int, int], tuple[str, int]]) -> None:
     """The tenants' fragments have the same headers, and are interleaved. Only their VNIs tell them apart."""
     for host in sorted({host for _, host in FLOWS}):
@@ -46,7 +52,7 @@ def send_round(t: Tier, turn: int, publics: dict[tuple[int, int], tuple[str, int
         for vni, piece in random.sample(pieces, len(pieces)):
             t.send(vni, piece, host % 3)
     for n, ((vni, host), public) in enumerate(publics.items()):
-        for piece in fragments(udp(SERVER, public, data(vni, host, turn)), turn * len(FLOWS) + n):
+        for piece in fragments(with_checksum(udp(SERVER, public, data(vni, host, turn))), turn * len(FLOWS) + n):
             t.send(OUTSIDE, piece, host % 3)
 
 
