@@ -1,11 +1,24 @@
 +++
-status = "mended"
+status = "open"
+severity = "medium"
+breaks = ["B1"]
+harm = "security"
+summary = "A drain may not finish while a flood of new flows overloads the instance."
+when = "A VIP is flooded with new flows at over twice what a worker carries, and that worker is drained."
+effect = "On a crowded machine, four such drains of ten were not over when the test gave up, after 50 or 130 s."
+remedy = "Limit the flood upstream, or give the VIP a small `max_flows`."
 +++
 
 # syn-flood: 75,000 forged packets a second at one VIP stopped every new connection of the tier
 
-It was mended in two steps. The last is [the default share](../decisions/floods.md): a VIP with no `max_flows` may hold half of the free room, and the autoscaler counts it three times.
+The flood no longer fills the tables, which took two steps. The last is [the default share](../decisions/floods.md): a VIP with no `max_flows` may hold half of the free room, and the autoscaler counts it three times.
 The rest of this page is about the first, after which a flood could still hold 94% of every table and block a drain.
+
+## What is left
+
+The drain is now admitted, but it has not been shown to finish. One worker was offered up to four times its capacity in SYNs, UDP or whole handshakes, and was drained meanwhile.
+Floods from one source held few flows, and those drains took 2 to 6 s. The others took 34 to 46 s, or were not over when the test gave up. The machine was crowded, and the destination shared its cores with the switches, so the cause is not known.
+No quick test shows it. To see it, send such a flood to a local tier of one serving instance, and run `ferry drain`.
 
 ## How it showed
 
