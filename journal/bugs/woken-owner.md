@@ -3,8 +3,8 @@ status = "limit"
 severity = "medium"
 breaks = ["B4", "B7"]
 when = "A machine is paused, and resumed after its slots have failed over."
-effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause. Once three quarters of a slot's ports are used, it and its successor can give one port to two flows."
-remedy = "Kill a paused machine instead of resuming it."
+effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause. Until it is known to have stopped, new UDP in its former slots has an eighth of the ports, and none after four such failures of one slot."
+remedy = "Kill a paused machine instead of resuming it. Start a failed instance again at its address, or run `ferry forget --instance`."
 +++
 
 # woken-owner: a fenced instance that wakes sends under its old mappings, beside its heir
@@ -42,13 +42,20 @@ Take two runs. In one, the worker sends a packet under its lease, and the networ
 The worker executes the same instructions on the same inputs in both, so it sends in both, and the next hop sees the same bytes at the same time. Only a round trip for each packet would give it a newer input, and the machine can be paused after that too.
 What is left of the 60 ms is the same argument with a clock that is a tenth slow in the first run.
 
-No open flow is harmed. The switches send nothing more to that worker, so a flow that it opens on waking gets no answer. The successor hands out ports [in the opposite order](../../docs/design/after-failover.md#which-ports-a-successor-hands-out),
-so the two give the same port towards one server only once they have used three quarters of that slot's ports between them.
+So stale packets cannot be prevented. What can be is that they, or their answers, pass for another flow's. A reply passes only from its flow's own server, and a TCP segment only within its connection's windows. That leaves UDP and echoes from one port to one server.
+No owner gives those [the first eighth of another order](../../docs/design/after-failover.md#which-ports-a-successor-hands-out), and a successor keeps to its own first eighth until a hold-down after the fenced owner is known to have stopped.
+
+No fixed wait would do. A dead machine and a paused one are equally silent, and the successor does not know which ports it had. Whenever the successor takes one of them in the first case, the machine can wake just afterwards in the second.
+So it takes the machine's return, another process at its address, or an operator's word.
+
+The table does not list an owner that was fenced in format 8 or in a lost log. And a UDP flow that opened in format 8 may have a port in any eighth.
 
 ## Cost
 Two readings of the clock a turn, and one reading and two uncontended locks for each call. A thread and a timer for each worker, which each renewal of the lease sets again. `SIGRTMIN` is taken. Not measured.
 
 ## Tests
+- `no_port_is_given_twice_however_many_owners_are_paused_and_however_full_their_slots_are` in `crates/flows/tests/slot/woken_owners.rs`, and the rest of that file.
+- `successors_keep_to_an_eighth_of_the_ports_until_the_failed_instance_is_back_or_forgotten` in `crates/sim/tests/races/paused.rs`.
 - `a_thread_that_wakes_with_no_lease_finishes_one_call_and_keeps_the_rest` in `crates/node/src/sys/udp.rs`.
 - `a_worker_that_wakes_with_no_lease_sends_nothing_more_of_that_life` and `a_lease_that_lapses_and_returns_loses_no_packet` in `crates/node/src/driver/egress/tests.rs`.
 - `a_worker_tells_its_driver_when_its_lease_ends` in `crates/protocol/tests/rules/next_hops.rs`.

@@ -254,6 +254,11 @@ impl Traffic {
         self.open_to(SocketAddrV4::new(server, port), slot, false, class == Class::Query)
     }
 
+    /// Opens a translated UDP flow.
+    pub fn ask_the_popular_server(&mut self, slot: SlotId) -> usize {
+        self.open_to(POPULAR, slot, false, false)
+    }
+
     pub fn stir_anywhere(&mut self) {
         self.stir(&self.busy_slots.clone());
     }

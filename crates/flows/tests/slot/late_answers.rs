@@ -139,7 +139,7 @@ fn nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout() {
     let [before, after] = [30, 120].map(|seconds| with_brief_udp(Duration::from_secs(seconds)));
     let mut table = RoutingTable::new(0, before.clone());
     table.apply(&Change::Configured { config: after.clone().into() });
-    let old = open_64_000(&mut Tier::new(&before), 0);
+    let old = open_64_000(&mut Tier::following(Start::Fresh, &table_after(8, &[&before])), 0);
     let start = Start::Inherited { deaths: 1, longest: table.longest, order_unused_for: Duration::MAX };
     for wait in [after.timeouts.udp, after.timeouts.port_hold_down - MILLISECOND] {
         let mut successor = Tier::starting(start, &after);
@@ -154,7 +154,7 @@ fn successors_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_
     let [before, after] = [30, 120].map(|seconds| with_brief_udp(Duration::from_secs(seconds)));
     let must_wait =
         |tier: &Tier| tier.slots.iter().any(|slot| slot.seek_lowered_timeouts(0, &tier.cx).is_some());
-    let mut owner = Tier::new(&before);
+    let mut owner = Tier::following(Start::Fresh, &table_after(8, &[&before]));
     open_64_000(&mut owner, 0);
     assert!(!must_wait(&owner));
     owner.configure(&after);

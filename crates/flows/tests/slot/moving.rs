@@ -58,7 +58,12 @@ fn flows_on_an_address_that_the_destination_has_not_heard_of_keep_their_ports() 
     old.public[0].retired = true;
     new.public = vec![old.public[0], public(2)];
     let mut tier = Tier::new(&new);
-    let mappings: Vec<_> = (0..63_999).map(|n| tier.maps(&udp(nth_of_many(TENANT, n), SERVER))).collect();
+    // UDP to one server cannot have every port.
+    let opening = |n| match nth_of_many(TENANT, n) {
+        client if n < 30_000 => udp(client, SERVER),
+        client => tcp(client, SERVER, SYN, 0, 0),
+    };
+    let mappings: Vec<_> = (0..63_999).map(|n| tier.maps(&opening(n))).collect();
     let mut tier = moved(tier, &old, Duration::ZERO);
     // It takes no final copy until it has heard, but the pre-copy may come first.
     tier.configure(&new);
@@ -66,8 +71,8 @@ fn flows_on_an_address_that_the_destination_has_not_heard_of_keep_their_ports() 
         tier.forwards(Outside, &udp(SERVER, mappings[5]), Tenants).destination,
         nth_of_many(TENANT, 5)
     );
-    assert!(!mappings.contains(&tier.maps(&udp(TENANT, CLIENT))));
-    tier.answers(Tenants, &udp(TENANT, VIP), Discard::PortsFull);
+    assert!(!mappings.contains(&tier.maps(&tcp(TENANT, CLIENT, SYN, 0, 0))));
+    tier.answers(Tenants, &tcp(TENANT, VIP, SYN, 0, 0), Discard::PortsFull);
 }
 
 #[test]

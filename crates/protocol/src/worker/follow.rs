@@ -33,7 +33,7 @@ impl Life<'_> {
             state.egress.configure(config, state.timing.payload_bytes);
             self.follow_hand_overs();
         }
-        if changed.members {
+        if changed.members || self.state.cx.policy.lacks_failovers_of(self.membership.table()) {
             self.state.cx.policy.follow_failovers(self.membership.table());
         }
         if changed.config || changed.members {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use ferry_sim::fault::Harm;
 use ferry_sim::{Promise, Setup, Violation, ms};
-use ferry_wire::SlotId;
+use ferry_wire::api::Request;
+use ferry_wire::{InstanceId, SlotId};
 
 use crate::script::*;
 
@@ -55,4 +56,27 @@ fn a_long_pause_of_a_switch_remaps_no_flow_and_misdelivers_no_packet() {
     let objections = script.now(&SWITCHES[..1], Harm::Pause, s(10)).run_on(s(11));
     assert!(objections.iter().all(|it| it.promise == Promise::NotRefused), "{objections:?}");
     script.wait(s(5)).end();
+}
+
+/// How many of 40 UDP flows to one server open, in a slot that has 31 ports.
+fn udp_flows_that_open(script: &mut Script) -> usize {
+    let flows = Vec::from_iter((0..40).map(|_| script.world.traffic.ask_the_popular_server(SlotId(2047))));
+    script.wait(ms(100));
+    flows.into_iter().filter(|&flow| script.world.traffic.is_answered(flow)).count()
+}
+
+#[test]
+fn successors_keep_to_an_eighth_of_the_ports_until_the_failed_instance_is_back_or_forgotten() {
+    for comes_back in [true, false] {
+        let script = &mut Script::silent(Setup { busy_slots: vec![SlotId(2047)], ..Setup::plain(2048) }, 0);
+        let is_named =
+            |script: &mut Script| script.status().problems.iter().any(|it| it.topic == "failed instances");
+        script.wait(s(1)).now(&[A], Harm::Freeze, if comes_back { s(30) } else { FOR_GOOD }).wait(s(20));
+        assert!(is_named(script) && (1..=4).contains(&udp_flows_that_open(script)));
+        if !comes_back {
+            script.request(Request::ForgetInstance { instance: InstanceId(0), key: None });
+        }
+        assert!(!is_named(script.wait(s(20))) && udp_flows_that_open(script) > 12);
+        script.end();
+    }
 }

@@ -1,0 +1,59 @@
+//! Which of a slot's earlier owners [may still send](ferry_wire::fenced) from their old ports.
+
+use ferry_wire::table::{PORT_ORDERS, RoutingTable};
+use ferry_wire::{Epoch, SlotId};
+use foldhash::HashMap;
+
+use crate::Policy;
+
+#[derive(Clone, Debug, Default)]
+pub struct EarlierOwners {
+    /// The table's count for each slot.
+    deaths: Vec<u8>,
+    /// The same as it was under each such owner.
+    may_send: HashMap<SlotId, Vec<u8>>,
+}
+
+/// Which ports are in doubt, because an earlier owner's UDP or its answers may still use them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum PortsInDoubt {
+    None,
+    /// All but the eighth with which this owner's order begins, since no owner of another order gives that to UDP.
+    AllButFirstEighth,
+    All,
+}
+
+impl EarlierOwners {
+    /// For the owner of a slot that has had so many deaths.
+    pub fn ports_in_doubt(&self, slot: SlotId, deaths: u8) -> PortsInDoubt {
+        let earlier = self.may_send.get(&slot).into_iter().flatten().filter(|&&it| it != deaths);
+        let of_each = earlier.map(|it| match it % PORT_ORDERS == deaths % PORT_ORDERS {
+            true => PortsInDoubt::All,
+            false => PortsInDoubt::AllButFirstEighth,
+        });
+        // A switch can tell a successor of its slot before the table does.
+        let has_missed_a_death = self.deaths.get(slot.index()).is_some_and(|&known| known != deaths);
+        of_each
+            .chain(has_missed_a_death.then_some(PortsInDoubt::AllButFirstEighth))
+            .max()
+            .unwrap_or(PortsInDoubt::None)
+    }
+}
+
+impl Policy {
+    /// Whether the table has a failover that [`Self::follow_failovers`] has yet to take in.
+    pub fn lacks_failovers_of(&self, table: &RoutingTable) -> bool {
+        self.earlier_owners.deaths != table.deaths
+    }
+
+    pub fn follow_failovers(&mut self, table: &RoutingTable) {
+        let mut may_send = HashMap::<_, Vec<_>>::default();
+        for &(slot, deaths) in table.fenced_workers.iter().flat_map(|it| &it.slots) {
+            may_send.entry(slot).or_default().push(deaths);
+        }
+        self.earlier_owners = EarlierOwners { deaths: table.deaths.clone(), may_send };
+        // Until the slots are dealt out, the table does not say whether an earlier tier had them.
+        let is_undealt = table.slots.iter().all(|it| it.epoch == Epoch(0));
+        self.udp_backends.follows_lost_log = table.former_backends.follows_lost_log || is_undealt;
+    }
+}

@@ -1,0 +1,117 @@
+//! A fenced owner may only be paused. Its successors give no server a port from which it could still send.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddrV4;
+use std::time::Duration;
+
+use ferry_flows::{Context, Policy, Start, Verdict};
+use ferry_wire::Side::{Outside, Tenants};
+use ferry_wire::config::Timeouts;
+use ferry_wire::fenced::FencedNews;
+use ferry_wire::packet::build::Transport;
+use ferry_wire::table::{Applicant, Change, Member, RoutingTable};
+use ferry_wire::{Config, Epoch, FORMATS, Incarnation, InstanceId, NodeId, Owner, SlotId, VERSION, WorkerId};
+
+use crate::tier::*;
+
+const DAY: Duration = Duration::from_hours(24);
+
+fn new_table() -> RoutingTable {
+    table_after(VERSION, &[&Config { timeouts: Timeouts::default(), ..config(16) }])
+}
+
+fn all_slots() -> Vec<SlotId> {
+    (0..16).map(SlotId).collect()
+}
+
+fn join(table: &mut RoutingTable, instance: u16, host: u8, process: u32) -> Owner {
+    let owner = Owner {
+        worker: WorkerId::new(InstanceId(instance), 0),
+        incarnation: Incarnation::after(table.version),
+    };
+    let applicant = Applicant {
+        nonce: 0,
+        process,
+        address: ([10, 9, 0, host], 7000).into(),
+        threads: 1,
+        formats: FORMATS,
+    };
+    let member = Member { incarnation: owner.incarnation, applicant };
+    table.apply(&Change::Joined { node: NodeId::Worker(owner.worker), member });
+    owner
+}
+
+/// This instance joins and gets every slot, from an owner that is fenced.
+fn fail_over_to(table: &mut RoutingTable, instance: u16) {
+    let (owner, old) = (join(table, instance, instance as u8, 1), table.slots[0]);
+    if old.epoch > Epoch(0) {
+        table.apply(&Change::Fenced { owner: old.owner, slots: all_slots() });
+    }
+    table.apply(&Change::Inherited { slots: all_slots(), owner, epoch: Epoch(old.epoch.0 + 1) });
+}
+
+/// All the ports that the table's owner will give to such packets for one server, a day after it began.
+fn ports_given(table: &RoutingTable, transport: Transport) -> BTreeSet<SocketAddrV4> {
+    let deaths = table.deaths[0];
+    let start = if deaths == 0 { Start::Fresh } else { after_deaths(deaths, &table.config) };
+    let mut tier =
+        Tier { cx: Context::new(Policy::of(table), [deaths; 32]), ..Tier::following(start, table) };
+    tier.wait(DAY);
+    let sent =
+        (0..70_000).map(|n| tier.send(Tenants, &packet(nth_of_many(TENANT, n), SERVER, transport, b"odd")));
+    sent.filter(|it| it.0 == Verdict::Forward(Outside)).map(|it| Seen::read(&it.1).source).collect()
+}
+
+#[test]
+fn no_port_is_given_twice_however_many_owners_are_paused_and_however_full_their_slots_are() {
+    for transport in [Transport::Udp, Transport::EchoRequest] {
+        let (mut table, mut all) = (new_table(), BTreeSet::new());
+        for (instance, expected) in (0..).zip([39_000..40_001, 7800..8001, 7800..8001, 7800..8001, 0..1]) {
+            fail_over_to(&mut table, instance);
+            let ports = ports_given(&table, transport);
+            assert!(all.is_disjoint(&ports), "instance {instance} shares a port with a paused one");
+            assert!(expected.contains(&ports.len()), "instance {instance} has {}", ports.len());
+            all.extend(ports);
+        }
+    }
+}
+
+#[test]
+fn the_other_ports_come_back_a_hold_down_after_the_owner_is_known_to_have_stopped() {
+    type Step = fn(&mut RoutingTable);
+    let steps: [(Step, bool); 6] = [
+        (|table| _ = join(table, 0, 0, 1), true),
+        (|table| _ = join(table, 0, 0, 2), true),
+        (|table| table.apply(&Change::FencedNews(FencedNews::Stopped(InstanceId(0)))), true),
+        // Another host has its id.
+        (|table| _ = join(table, 0, 9, 2), false),
+        (|table| table.apply(&Change::FencedNews(FencedNews::Stopped(InstanceId(1)))), false),
+        (|_| {}, false),
+    ];
+    for (position, (step, has_stopped)) in steps.into_iter().enumerate() {
+        let mut table = new_table();
+        (0..2).for_each(|instance| fail_over_to(&mut table, instance));
+        step(&mut table);
+        assert_eq!(table.instances_that_may_wake().is_empty(), has_stopped, "{position}");
+        assert!(ports_given(&table, Transport::Udp).len() <= 8000, "its last packets may yet be answered");
+        table.apply(&Change::FencedNews(FencedNews::HoldDownEnded(table.version)));
+        assert_eq!(ports_given(&table, Transport::Udp).len() > 39_000, has_stopped, "{position}");
+    }
+}
+
+#[test]
+fn a_successor_whose_table_lacks_the_failover_keeps_to_its_first_eighth() {
+    let mut table = new_table();
+    fail_over_to(&mut table, 0);
+    let mut successor = Tier::following(after_deaths(1, &table.config), &table);
+    successor.wait(DAY);
+    let sent = (0..20_000).map(|n| successor.send(Tenants, &udp(nth_of_many(TENANT, n), SERVER)).0);
+    assert!((7800..=8000).contains(&sent.filter(|&it| it == Verdict::Forward(Outside)).count()));
+}
+
+#[test]
+fn the_table_lists_no_more_owners_of_a_slot_than_there_are_orders() {
+    let mut table = new_table();
+    (0..100).for_each(|instance| fail_over_to(&mut table, instance));
+    assert_eq!(table.fenced_workers.len(), 4);
+}
