@@ -36,7 +36,7 @@ const GROUPS: u64 = 1 << 13;
 const TOLD: [u8; 2] = [5, 6];
 const JUST_TOLD: u8 = 7;
 /// How long a refusal is given to reach its client.
-pub(super) const TELLING_NS: u64 = 1_000_000_000;
+const TELLING_NS: u64 = 1_000_000_000;
 /// In each class: of the clients that are refused within one timeout, and of orphans' ports in all. A slot that has more
 /// public ports than this may note as many as it has, since each can have had a flow. Beyond that it holds a port down
 /// towards all servers that have orphans. Of backends' orphans it may note as many as it has room for flows.
