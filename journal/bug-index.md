@@ -216,7 +216,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [slow-link](bugs/slow-link.md): a full link from a switch to one instance delays the switch's packets for all the others
 - [unauthenticated-envelope](bugs/unauthenticated-envelope.md): a forged piece spoils a switch's datagram to an instance
 - [unlisted-path](bugs/unlisted-path.md): a switch probes no path to a worker that its table lacks
-- [woken-owner](bugs/woken-owner.md) (**limit**): a fenced instance that wakes sends under its old mappings, beside its heir
 
 ## Moves
 
@@ -252,6 +251,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [unanswered-strays](bugs/unanswered-strays.md): a ping to the tier, a tenant's echo reply and GRE got no answer
 - [unheard-challenge](bugs/unheard-challenge.md) (**open**): a port could not be used again if both ends lost its connection and neither heard a challenge
 - [vip-reflects](bugs/vip-reflects.md): every packet that a full VIP refused drew an answer
+- [woken-owner](bugs/woken-owner.md) (**limit**): a fenced instance that wakes sends under its old mappings, beside its heir
 
 ## Next hops
 

@@ -41,7 +41,7 @@ To ask the client would not help: UDP has no question that every client answers.
 Reasoned. In a slot that is three quarters full and has that many honest listeners, their servers get no new UDP flows. A tenant's UDP packet writes its time into spare bytes of its record.
 
 ## Tests
-- `forged_strays_leave_a_quarter_of_the_ports_to_others_however_many_servers_they_name` and `a_server_whose_clients_speak_may_have_every_port` in `crates/flows/tests/slot/streams.rs`.
+- `forged_strays_leave_a_quarter_of_the_ports_to_others_however_many_servers_they_name` and `a_server_whose_clients_speak_may_have_every_port_that_udp_can` in `crates/flows/tests/slot/streams.rs`.
 - Expected to fail: `forged_strays_do_not_keep_tenants_from_a_server_for_ever` and `after_a_death_a_trickle_in_a_resolvers_name_does_not_keep_tenants_from_it` in `crates/flows/tests/slot/streams.rs`.
 
 ## Known issue
