@@ -12,7 +12,7 @@ Both rules looked only at what was listed: the serving backends, and the back-of
 
 ## Fix
 A VIP is down unless some backend is in service and healthy, as the alert `FerryVipDown` already had it. An instance that has failed and is not back is named with the advice to start it.
-That is critical for an hour, and then a warning, since its host may have gone for good.
+For a spare that is critical for an hour, and then a warning, since its host may have gone for good.
 
 ## Tests
 - `a_vip_with_no_backend_in_service_is_down` in `crates/sim/tests/races/tenants.rs`

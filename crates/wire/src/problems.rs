@@ -253,8 +253,10 @@ impl Found {
                     format!("instance {instance} has failed, and the tier avoids it {until}"),
                 );
             } else {
-                // It may have gone for good, and must not keep the status red for ever.
-                let add = if failed_s_ago < 3600 { Self::critical } else { Self::warning };
+                // A failover has dealt with the loss. And the host may have gone for good, so the status is not red for ever.
+                let has_failed_over = status.failovers.iter().any(|it| it.instance == instance);
+                let add =
+                    if failed_s_ago < 3600 && !has_failed_over { Self::critical } else { Self::warning };
                 add(
                     self,
                     "instance",
