@@ -33,8 +33,6 @@ pub struct VipCounts {
 pub(crate) struct VipRoom {
     /// The worker's room, divided among its slots. None while VIPs have no default share.
     pub per_slot: Option<u64>,
-    /// Whether its slots share their parts of each `max_flows`.
-    pub is_pooled: bool,
     /// How many more flows each may open. None until it has been counted.
     pub left: HashMap<VipId, Option<u64>>,
     /// The same VIPs, in the order in which they are counted.

@@ -4,8 +4,7 @@
 //! it. Those take ports and room, for which [they give way](super::give_up). They are no reason to refuse their own tenant.
 //!
 //! A VIP with no `max_flows` has a [default share](default_share) of each worker's room, so that a flood leaves room for a drain.
-//! Each slot enforces its part of a `max_flows`. But a death leaves some slots empty, while the clients return to all alike. So
-//! a worker that has inherited slots pools its slots' parts.
+//! Each slot enforces its part of a `max_flows`.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -95,19 +94,18 @@ impl Slot {
         let (vip, room) = (counted_as(service, key.kind), &mut cx.vip_counts.room);
         let Some(part) = self.part_of(service, room, &cx.policy) else { return false };
         let held = self.held_by(vip, &cx.policy);
-        let has_its_part = service.max_flows.is_some() && held >= part;
-        if service.max_flows.is_some() && !room.is_pooled {
-            return has_its_part;
+        if service.max_flows.is_some() {
+            return held >= part;
         }
         match room.left.get_mut(&vip) {
             Some(Some(left)) => std::mem::replace(left, left.saturating_sub(1)) == 0,
-            Some(None) => has_its_part,
+            Some(None) => false,
             None => {
                 if is_near(held, part) {
                     room.left.insert(vip, None);
                     room.turns.push_front(vip);
                 }
-                has_its_part
+                false
             }
         }
     }
@@ -133,10 +131,8 @@ impl Slot {
     ) {
         let Context { policy, vip_counts: counts, now, .. } = cx;
         counts.answers.retain(|_, bucket| !bucket.is_full(*now));
-        let (count, has_inherited) =
-            slots.clone().fold((0, false), |(n, any), it| (n + 1, any || it.deaths > 0));
         let state = &mut counts.room;
-        (state.per_slot, state.is_pooled) = (room.and_then(|room| room.checked_div(count)), has_inherited);
+        state.per_slot = room.and_then(|room| room.checked_div(slots.clone().count() as u64));
         for _ in 0..state.turns.len().min(COUNTED_TOGETHER) {
             let Some(vip) = state.turns.pop_front() else { break };
             match Self::room_left_to(vip, slots.clone(), room, state, policy) {
@@ -158,18 +154,16 @@ impl Slot {
         policy: &Policy,
     ) -> Option<u64> {
         let kind = Kind::new(vip.protocol.each()[0], Way::ToVip);
-        let service = policy.vips.get(vip.address, kind).filter(|it| counted_as(it, kind) == vip)?;
-        let (mut all_held, mut parts, mut used, mut is_any_near) = (0, 0, 0, false);
+        let service = policy.vips.get(vip.address, kind);
+        let service = service.filter(|it| it.max_flows.is_none() && counted_as(it, kind) == vip)?;
+        let (mut all_held, mut used, mut is_any_near) = (0, 0, false);
         for slot in slots {
             let (held, part) = (slot.held_by(vip, policy), slot.part_of(service, state, policy)?);
-            (all_held, parts, used) = (all_held + held, parts + part, used + u64::from(slot.live_flows()));
+            (all_held, used) = (all_held + held, used + u64::from(slot.live_flows()));
             is_any_near |= is_near(held, part);
         }
-        let most = match service.max_flows {
-            Some(_) => parts,
-            // It has half of what is free once it has a third of what the others leave.
-            None => ((all_held + room?.saturating_sub(used)) / 3).max(least_share(room?)).max(LEAST_SHARE),
-        };
+        // It has half of what is free once it has a third of what the others leave.
+        let most = ((all_held + room?.saturating_sub(used)) / 3).max(least_share(room?)).max(LEAST_SHARE);
         is_any_near.then(|| most.saturating_sub(all_held))
     }
 
