@@ -1,5 +1,12 @@
 +++
-status = "mended"
+status = "open"
+severity = "medium"
+breaks = ["B8"]
+harm = "delay"
+summary = "Under faults, audits find a few UDP packets of a VIP's flows that are refused too late."
+when = "Nodes fail and slots move under load, and a backend sends to a flow that has expired."
+effect = "Up to about 130 packets in an audit neither come out nor are refused in time. All that were looked up were refused late."
+remedy = "Give each node its own cores."
 +++
 
 # lost-at-vip: audits count a few UDP packets of a VIP's flows as lost, which were refused late
@@ -26,7 +33,7 @@ The audit reports such a packet as `refused late`, which fails it just the same.
 One of the 15 shares its flow with other missing packets, and is still called lost. The delay itself stays open, as [slow-backlog](slow-backlog.md).
 
 ## Cost
-None. The product has not changed.
+None. The product has not changed, and the audit still fails, so this stays open.
 
 ## Tests
 - `TestAPacketIsRefusedLateAndNotLostOnlyIfEveryMissingOneHasARefusal` in `audit/check/packets_test.go`
