@@ -307,7 +307,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [late-ack-splits-stall](bugs/late-ack-splits-stall.md): a dead worker's late acknowledgements had packets shed
 - [late-answer](bugs/late-answer.md) (**open**): a move delays the packets for a next hop that is slow to answer an echo by half a second
 - [late-word](bugs/late-word.md): a switch sheds by a word that is older than it knows
-- [limit-after-death](bugs/limit-after-death.md): after a death, a VIP refused its returning clients at 70% of its limit
+- [limit-after-death](bugs/limit-after-death.md) (**open**): after a death, a VIP refuses its returning clients at 70% of its limit
 - [limit-creeps](bugs/limit-creeps.md): Every rescale let a full VIP go further past its `max_flows`
 - [lingering-grace](bugs/lingering-grace.md): an overload soon after a long fault queued for too long
 - [long-backlog](bugs/long-backlog.md): a backlog of over 4.8 s leaves faster than a network is asked to carry
@@ -538,7 +538,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [format-upgrade](bugs/format-upgrade.md): no upgrade from one format to the next keeps connections
 - [lenient-judge](bugs/lenient-judge.md): the runner called a run with two owners invalid, and excused losses that no fault explains
-- [lost-at-vip](bugs/lost-at-vip.md): audits count a few UDP packets of a VIP's flows as lost, which were refused late
+- [lost-at-vip](bugs/lost-at-vip.md) (**open**): audits count a few UDP packets of a VIP's flows as lost, which were refused late
 - [matrix-sample](bugs/matrix-sample.md) (**open**): the sample of the fault matrix fails on a busy machine
 - [unlisted-queue](bugs/unlisted-queue.md): the judge reports as lost a queue that died with its owner
 
@@ -547,5 +547,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
+- [missing-in-upgrade](bugs/missing-in-upgrade.md) (**open**): one upgrade with the NAT log on missed 1,773 packets
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port

@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["N28"]
-harm = "refused connections"
+harm = "refusal"
 summary = "After a death, a VIP refuses its returning clients at 70% of its limit."
 when = "An instance dies while a VIP has most of its `max_flows`, and its clients connect again."
 effect = "Those that land in the surviving slots are refused, though the VIP is well below its limit."
