@@ -3,7 +3,7 @@ status = "limit"
 severity = "medium"
 breaks = ["B6", "B16", "D49", "D52"]
 when = "A switch is silent, and ports or room run short or an instance dies."
-effect = "New UDP is refused for up to the router's hold time and a timeout: 44 s for DNS. If the router is slower than the setting says, a live flow can be ended. Both its ends then get an ICMP error."
+effect = "New UDP is refused for up to the router's hold time and a timeout: 44 s for DNS. If the router is slower than the setting says, a live flow can be ended. Both its ends then get an ICMP error. But if its owner has died too, its client can get another port or backend before any error, which is a wrong answer."
 remedy = "Set `timing.router_hold_time` to what your router takes."
 +++
 

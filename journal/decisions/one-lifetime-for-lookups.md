@@ -40,6 +40,8 @@ Only the client's packets do. If a server's did, it could keep a dead owner's lo
 | Any query turns a flow into a lookup. | About one random packet in eight million passes for NTP. A busy VPN at port 123 would soon have a timeout of ten seconds. |
 | **A lookup stays one whatever it carries. Other UDP refuses one query, and becomes a lookup at the second in a row.** | Chosen. A successor also holds a lookup's other packets to the quarantine of other UDP. |
 
+Real traffic is not random, which was a wrong guess. OpenVPN's data packets under one key of eight passed for NTP version 1 once in 256, so a review saw a tunnel at port 123 lose packets and then its port. Version 1 now counts only at exactly 48 bytes.
+
 ## Upgrades
 
 A new worker gives every lookup one lifetime at once, which is all that an old successor needs. But an old worker's lookups last two minutes. So a new successor waits that long while format 8 is active, and

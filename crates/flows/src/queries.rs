@@ -48,6 +48,8 @@ impl Id {
             });
         }
         let header = data.first_chunk().filter(|header| server_port == NTP_PORT && is_ntp(header))?;
+        // OpenVPN's data packets can begin just as a header of version 1 does. That version allows nothing after its header.
+        (header[0] >> 3 & 7 > 1 || data.len() == NTP_HEADER_BYTES).then_some(())?;
         // A server gives the client's transmit timestamp as its origin timestamp (RFC 5905, section 8).
         let (repeated, is_query) = match header[0] & 7 {
             3 => (&header[40..48], true),
@@ -126,7 +128,7 @@ const REUSED: u8 = 32;
 const JUST_ANSWERED: u8 = 128;
 
 impl Queries {
-    /// Of other UDP at port 53 or 123, whose latest packet looked like a query and was refused. Any packet that passes clears it.
+    /// Of other UDP at port 53 or 123, whose client's latest packet looked like a query and was refused. Any packet of its client's that passes clears it.
     pub const ONE_REFUSED: Self =
         Self { unanswered: 0, exchanges: 0, flags: WELL_KNOWN, ids: [0; MOST_IDS], id_count: 0 };
 
@@ -147,6 +149,9 @@ impl Queries {
 
     /// Unless it is a lookup, a flow that has had anything but a few queries and their answers is counted no more.
     pub fn after_packet(mut self, from_client: bool, id: Option<Id>) -> Self {
+        if self == Self::ONE_REFUSED && !from_client {
+            return self;
+        }
         // After a loss, some query is unanswered for ever.
         if self.unanswered == 0 || from_client && self.has(JUST_ANSWERED) {
             self.exchanges = STREAM_FROM.min(self.exchanges + 1);

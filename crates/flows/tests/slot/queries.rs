@@ -402,6 +402,31 @@ fn other_udp_at_port_53_carries_no_query_and_becomes_a_lookup_only_by_two_in_a_r
     }
 }
 
+#[test]
+fn it_becomes_one_though_its_server_sends_between_the_two() {
+    let mut tier = Tier::new(&with_defaults(1));
+    let port = tier.maps(&other_udp(TENANT, RESOLVER));
+    tier.answers(Tenants, &udp(TENANT, RESOLVER), Discard::NoFlow);
+    tier.forwards(Outside, &other_udp(RESOLVER, port), Tenants);
+    assert_eq!(tier.maps(&udp(TENANT, RESOLVER)), port);
+}
+
+/// Each has an opcode with the key's number, a peer's number, a counter, and then a tag, of which any byte may be zero.
+#[test]
+fn openvpns_data_at_port_123_is_never_taken_for_a_query() {
+    for key in 0..8 {
+        let (mut tier, server) = (Tier::new(&with_defaults(1)), end([198, 51, 100, 1], 123));
+        let data = |counter| {
+            datagram(TENANT, server, &[&[0x48 | key, 0, 0, 0, 0, 0, 0, counter], &[0; 92][..]].concat())
+        };
+        let port = tier.maps(&data(0));
+        for counter in 1..4 {
+            assert_eq!(tier.maps(&data(counter)), port);
+            tier.wait(SECOND * 119);
+        }
+    }
+}
+
 /// The dead owner had a tunnel from the same socket.
 #[test]
 fn a_lookup_takes_no_other_udp_past_that_ones_quarantine() {
