@@ -49,6 +49,7 @@ No fixed wait would do. A dead machine and a paused one are equally silent, and 
 So it takes the machine's return, another process at its address, or an operator's word.
 
 The table does not list an owner that was fenced in format 8 or in a lost log. And a UDP flow that opened in format 8 may have a port in any eighth.
+The rule covers public ports only. If a woken owner sends a query to a backend that has two VIPs, the answer can pass in a flow that the same client port has by then opened to the other VIP, under the same identifier.
 
 ## Cost
 Two readings of the clock a turn, and one reading and two uncontended locks for each call. A thread and a timer for each worker, which each renewal of the lease sets again. `SIGRTMIN` is taken. Not measured.
