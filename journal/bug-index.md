@@ -408,6 +408,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [parts-hide-tenant](bugs/parts-hide-tenant.md): a change to one route ended the flows of a named tenant that had no part in it
 - [second-protocol-unannounced](bugs/second-protocol-unannounced.md): a backend took a second protocol before the switches steered it
 - [short-operation](bugs/short-operation.md): a drain, a fill or a roll ends well with too few instances serving
+- [short-sample](bugs/short-sample.md): whether a shrink would overload the tier is judged on a tenth of a second
 - [stale-leave](bugs/stale-leave.md): a leader lets a worker go on an old word, and moved packets wait half a second
 - [unchecked-fill](bugs/unchecked-fill.md): a restarted instance is filled before it has reported that a next hop ignores it
 - [unheard-destination](bugs/unheard-destination.md): an instance that the leader does not hear is given slots

@@ -11,6 +11,8 @@ pub const STALL: Duration = Duration::from_millis(50);
 /// The backlog of one this long puts off final copies. Hosts stall for less than this so often that among
 /// hundreds of switches there might never be a calm moment.
 pub const LONG_STALL: Duration = Duration::from_millis(250);
+/// How often a worker measures its load and reports it, unless it is asked sooner.
+pub const LOAD_WINDOW: Duration = Duration::from_millis(500);
 const ACK_GAP: Duration = Duration::from_micros(320);
 const LONGEST_ACK_DELAY: Duration = Duration::from_millis(64);
 /// A worker of a large tier gathers acks for no longer than this while they make room in its windows.

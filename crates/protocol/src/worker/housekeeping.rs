@@ -11,12 +11,12 @@ use ferry_wire::message::News;
 
 use super::tenants::TenantCensus;
 use super::{Counts, Life, State};
+use crate::timing::LOAD_WINDOW;
 use crate::{Outbox, SHRINK_EVERY};
 
 const TICK: Duration = Duration::from_millis(20);
 /// Every slot is visited for expiry once in this many ticks.
 const TICKS_PER_LAP: usize = 16;
-const LOAD_WINDOW: Duration = Duration::from_millis(500);
 /// What a final copy usually takes at most.
 const FINAL_COPY: Duration = Duration::from_millis(1);
 const LONGEST_PUT_OFF: Duration = Duration::from_millis(100);
