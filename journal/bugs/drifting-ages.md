@@ -112,7 +112,7 @@ The race whose mark was taken off had its first drain put a second later. Its ol
 
 **Clean ports were tried, and undone** (c5b58ac0). A flow was marked as it opened if no hold-down of its port could have covered an answer that was still in the tier, and its replies then went by the least age that is possible.
 That mended both races of refusals, and six wider seeds, among them 71000001300000134, 70000001300001632 and 70000509300000851. But an answer that came after its hold-down, while no flow had its port, then reached the port's next client only because it had waited.
-That breaks D13 of [the promises](../../docs/promises.md) with true clocks, and is worse than a refusal. `nor_does_one_that_came_after_its_hold_down_though_its_age_is_in_doubt` in `crates/sim/tests/races/drift.rs` shows it: 6 of its 15 answers passed.
+That breaks D13 of [the promises](../../tools/promises/README.md) with true clocks, and is worse than a refusal. `nor_does_one_that_came_after_its_hold_down_though_its_age_is_in_doubt` in `crates/sim/tests/races/drift.rs` shows it: 6 of its 15 answers passed.
 No mark can mend that, since an answer may be any time late and a slot cannot remember every port's past. Only less doubt about the age can.
 
 A review of the wait and the remembered rates ran 48 races of late answers, with clocks 8% apart either way, a last owner from 0.1 s old, and switches that started or froze again. Each had all its answers refused, and none hung.

@@ -8,7 +8,7 @@ It is what is left of [old-backups](old-backups.md).
 
 ## How it showed
 From outside, in the case `upgrade:by-restarts`. A tier of 2514181 was upgraded as its runbook says, one instance at a time. No new instance joined, the last old one could not drain, and once it was killed 0 of 200 flows passed.
-Row D69 of [the promises](../../docs/promises.md) says that the runbook's upgrade works as written.
+Row D69 of [the promises](../../tools/promises/README.md) says that the runbook's upgrade works as written.
 
 ## Cause
 A build speaks one format on the wire, and this one's is not that of 2514181.

@@ -54,7 +54,7 @@ are cut off. The leader hears just what it would if those two had crashed, and t
 - A switch that has failed to resign though there was a leader exits as before, even if that leader was lost within the last lease (reasoned).
 
 ## Cost
-With no leader, a switch whose vote is needed outstays `--drain-timeout` and five leases, for as long as the outage lasts. Time gives way to open flows there, so D66 of [the promises](../../docs/promises.md) is not kept for it.
+With no leader, a switch whose vote is needed outstays `--drain-timeout` and five leases, for as long as the outage lasts. Time gives way to open flows there, so D66 of [the promises](../../tools/promises/README.md) is not kept for it.
 It takes no packets meanwhile, and its restart waits too. More may stay than are needed, if different workers lean on different ones. `systemctl stop` takes five minutes to end a switch that hangs.
 If most of the log's hosts are rebooted at once, their switches hold the reboot up for those five minutes, and not 40 s, and there is no leader meanwhile (reasoned).
 A lease that needs such a switch is renewed with about half of it left, and not three quarters, so it lapses after one lost request fewer (reasoned).

@@ -8,7 +8,7 @@ The fix of [unanswered-release](unanswered-release.md) brought it.
 
 ## How it showed
 From outside at 950b9b53, in the case `slow-hop:uneven`, whose next hop answers each marker after 0 to 100 ms. One move in 22 rescales was aborted as `deadline`, and the longest hold was 33.6 ms.
-Row D30 of [the promises](../../docs/promises.md) says that a late next hop cannot abort a move. The tier and the next hop had two cores between them, and 0.1% of their time was stolen.
+Row D30 of [the promises](../../tools/promises/README.md) says that a late next hop cannot abort a move. The tier and the next hop had two cores between them, and 0.1% of their time was stolen.
 
 ## Cause
 A source that has no answer may release only once its destination has agreed to keep packets back. It asked 10 ms before `hold_deadline`, and aborts if it has no agreement by then. So either party could stand still for less than 10 ms there, where a move whose next hop answers has 30.

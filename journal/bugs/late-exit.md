@@ -5,7 +5,7 @@ status = "mended"
 # late-exit: a switch that cannot finish resigning exits later than its drain timeout and five leases
 
 ## How it showed
-In seeds 220000508300000558, 220000508300000704 and 220000508300000710 a switch had not exited 12 s after the faults had healed. That was its drain timeout and five leases, which D66 [promises](../../docs/promises.md). The first seed has true clocks.
+In seeds 220000508300000558, 220000508300000704 and 220000508300000710 a switch had not exited 12 s after the faults had healed. That was its drain timeout and five leases, which D66 [promises](../../tools/promises/README.md). The first seed has true clocks.
 
 ## Cause
 The switch set no timer for giving up. It noticed at its next turn, which for an idle switch is up to an eighth of a lease later.

@@ -14,7 +14,7 @@ remedy = "Give the link room for the peak."
 The fix of [egress-drops](egress-drops.md) brought it.
 
 ## How it showed
-From outside, in the case `full-link:queue`. A link of 100 Mbit/s to a next hop was offered 200. Packets waited for up to 394 ms, and only later for 30. Row D36 of [the promises](../../docs/promises.md) says that a full link drops after 20 ms.
+From outside, in the case `full-link:queue`. A link of 100 Mbit/s to a next hop was offered 200. Packets waited for up to 394 ms, and only later for 30. Row D36 of [the promises](../../tools/promises/README.md) says that a full link drops after 20 ms.
 
 It can take longer. At 950b9b53 `full-link:drain`, which offers a fifth too much for 3 s, had so few drops that it took its link for never full, and gave no verdict on order.
 In six more runs beside builds, with that condition taken out, packets waited for 400 to 480 ms. Three had dropped none after 3 s, and all six kept their order. The sender fell up to 4% behind there, and each pause of it may let the queue shrink at a look (reasoned).

@@ -5,7 +5,7 @@ status = "mended"
 # unanswered-strays: a ping to the tier, a tenant's echo reply and GRE got no answer
 
 ## How it showed
-The protocol says that a packet which has no flow and cannot open one gets a reset or an ICMP error, which is D8 of [the promises](../../docs/promises.md). `tools/promises/run strays` sent four that got neither:
+The protocol says that a packet which has no flow and cannot open one gets a reset or an ICMP error, which is D8 of [the promises](../../tools/promises/README.md). `tools/promises/run strays` sent four that got neither:
 a ping to a VIP, a ping to a public address, and a tenant's echo reply and GRE.
 
 ## Cause

@@ -17,7 +17,7 @@ A reading of the design found it. A tier has at most seven witnesses, and nothin
 ## What can be done
 Given those witnesses, to wait is the price of one owner. The leader sees just what it would if its log were an old copy, and the four had stored a later fence.
 But a majority of all the voters could stand in for them, since it includes a switch with any fence that has expired. That needs a rule for planned moves, which only the witnesses store. It has not been built.
-With two switches there is no such majority. And D102 of [the promises](../../docs/promises.md) says that no change takes effect until most witnesses have stored it, so that promise would have to change too.
+With two switches there is no such majority. And D102 of [the promises](../../tools/promises/README.md) says that no change takes effect until most witnesses have stored it, so that promise would have to change too.
 
 ## Tests
 - Expected to fail: `a_dead_instance_is_failed_over_though_four_switches_of_twelve_are_dead` in `crates/sim/tests/races/old_copies.rs`

@@ -59,7 +59,7 @@ Beside them, **two of the simulator's 91,200 fresh seeds failed:**
 
 ### Since then
 
-Every run of [`make promises`](../../docs/promises.md#the-check) that is recorded adds its audits here, the failed ones too.
+Every run of [`make promises`](../../tools/promises/README.md#the-check) that is recorded adds its audits here, the failed ones too.
 
 <!-- runs -->
 

@@ -1,6 +1,6 @@
 # Runs of the check of the promises
 
-[The promises](../../docs/promises.md) has the latest result of each. `tools/promises/run --record` adds a line here.
+[The promises](../../tools/promises/README.md) has the latest result of each. `tools/promises/run --record` adds a line here.
 
 ## Every run
 

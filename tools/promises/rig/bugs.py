@@ -1,4 +1,4 @@
-"""Which rows of docs/promises.md the known issues break. Many of them need a race that no case can aim."""
+"""Which rows of tools/promises/README.md the known issues break. Many of them need a race that no case can aim."""
 
 import tomllib
 

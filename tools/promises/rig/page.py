@@ -1,4 +1,4 @@
-"""The rows of docs/promises.md: what the cases' results mean for each, and writing that down."""
+"""The rows of tools/promises/README.md: what the cases' results mean for each, and writing that down."""
 
 import re
 
@@ -7,7 +7,7 @@ from .runner import BROKEN, HELD
 from .tier import ROOT
 from .verdicts import ALONE, CASES
 
-PAGE = ROOT / "docs/promises.md"
+PAGE = ROOT / "tools/promises/README.md"
 PAST_RUNS, PAST_AUDITS = ROOT / "journal/runs/promise-runs.md", ROOT / "journal/runs/audit-results.md"
 ROW = re.compile(r"(?m)^(\| ([BDN]\d+) \|.*\| )([^|]*) \|$")
 CASES_CELL = re.compile(r"[^|]*\| $")
@@ -67,7 +67,7 @@ def line(*cells):
 
 
 def links(names):
-    return ", ".join(f"[{bug}](../journal/bugs/{bug}.md)" for bug in names)
+    return ", ".join(f"[{bug}](../../journal/bugs/{bug}.md)" for bug in names)
 
 
 def record_bugs():

@@ -23,7 +23,7 @@ class Case:
 
 
 def case(name, rows, seconds, bugs="", load=WORKS, cores=2, needs_old=False, **arguments):
-    """Declares a case of about this many seconds, which checks these rows of docs/promises.md.
+    """Declares a case of about this many seconds, which checks these rows of tools/promises/README.md.
 
     `bugs` are those that it has shown, by their names in the journal. The function gets `arguments`."""
 
