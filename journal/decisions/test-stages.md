@@ -15,6 +15,9 @@ The simulator's tests could run at idle priority beneath the lanes, which would 
 On eight cores of a machine that was otherwise full of compilers, the tests of the commands, the log and the real clients took about 950 s together, with one of the upgrades left out. Eight lanes would take two minutes for that.
 The races take about 25 core-minutes on each transport, and the seeds over 80, so the simulator is the greater part of the whole.
 
+The first whole run, at 1b5f75b3, took 34 minutes in a fresh clone on 16 cores, with the machine's other cores full of compilers: about 10 to build, 12.6 for computing, 6.2 for the lanes and 5.4 for the scenarios, which all passed.
+Five jobs failed for changes in the product. Even if all but the scenarios halve on 32 cores, that is 20 minutes, so **the goal of 14 is probably missed.** It has not been timed on 32 idle cores.
+
 Cargo builds incrementally by default, and the code that it then makes is slower. Thirty seeds took 4.0, 3.0 and 2.7 s of CPU in such a build, and 2.8, 2.1 and 1.9 s without, in alternate runs on a busy machine.
 The incremental build also had line tables, and left 6 GB of its own files. So `make test` turns it off, and `make check` keeps it.
 
