@@ -50,10 +50,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         bail!(BadInput(anyhow!("--new: these keys have founded a tier, says {}; {fix}", note.display())));
     }
     print::warnings(config_file::founding(file.clone())?.warnings());
-    let status = args.target.client()?.init(file, old_tier, args.old_timeouts.resolve()?)?;
+    let client = args.target.client()?;
+    let (status, unconfirmed) = match client.init(file, old_tier, args.old_timeouts.resolve()?) {
+        // The tier has been founded all the same.
+        Err(error @ ferry_node::api::Error::Unconfirmed(_)) => (client.status()?, Some(error)),
+        founded => (founded?, None),
+    };
     if let Err(error) = keys::note_founding(&keys, status.identity) {
         eprintln!("warning: {error:#}");
     }
+    unconfirmed.map_or(Ok(()), Err)?;
     args.format.print(&status, |out, status| {
         let first = match old_tier {
             OldTier::None => "",

@@ -24,7 +24,7 @@ pub async fn check(request: Request, next: Next) -> Result<Response, Failure> {
     {
         let error = format!(
             "unconfirmed: the change is logged and takes effect, but one member's old disk could still undo it, \
-             because {why:#}. Bring each back, or remove it with `etcdctl member remove`, and then repeat the command"
+             because {why:#}. Bring each back, or remove it with `etcdctl member remove`, and then run `ferry confirm`"
         );
         return Err(Failure::new(STATUS, error));
     }
