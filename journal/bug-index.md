@@ -486,6 +486,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [long-wait-remap](bugs/long-wait-remap.md): a UDP flow whose packets wait through a long fault comes back on another port
 - [outlived-switch](bugs/outlived-switch.md): a packet that outlives its switch opens its ended flow afresh
 - [silent-switch](bugs/silent-switch.md): the tier has to guess what a silent switch has been sent
+- [slow-link-doubt](bugs/slow-link-doubt.md): behind a slow link, ever more replies were refused as doubtful
 - [unknown-switch](bugs/unknown-switch.md): one partition ends a flow whose packet arrived in time
 
 ## The edge

@@ -372,3 +372,13 @@ fn and_after_a_longer_one() {
         answer_on_ports_just_reused(s(before), s(after), moves);
     }
 }
+
+#[test]
+fn a_link_that_is_too_slow_to_set_a_clock_by_puts_no_reply_in_doubt() {
+    let mut script = Script::new();
+    script.wait(s(1)).world.checker.allow_any_delay();
+    script.world.nodes.iter_mut().filter(|node| A == node.id.into()).for_each(|a| a.fabric_delay = ms(550));
+    script.run_on(s(30));
+    assert_eq!(script.serving(), [0]);
+    assert_eq!(script.counter(A, "refused_total"), 0);
+}
