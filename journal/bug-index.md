@@ -405,7 +405,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [merged-vip-gap](bugs/merged-vip-gap.md): merging two VIPs closed one of them while the change waited
 - [named-side](bugs/named-side.md): an instance that has lost every named tenant's host keeps its slots
 - [narrowed-vip-ends-udp](bugs/narrowed-vip-ends-udp.md): splitting a VIP ended the UDP flows of a new backend for TCP
-- [overtaken-report](bugs/overtaken-report.md): a late report makes a worker with no lease pass for a successor
 - [parts-hide-tenant](bugs/parts-hide-tenant.md): a change to one route ended the flows of a named tenant that had no part in it
 - [second-protocol-unannounced](bugs/second-protocol-unannounced.md): a backend took a second protocol before the switches steered it
 - [short-operation](bugs/short-operation.md): a drain, a fill or a roll ends well with too few instances serving
@@ -534,7 +533,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rewound-hosts](bugs/rewound-hosts.md): switches that start from snapshots give a slot two owners
 - [rewound-log](bugs/rewound-log.md): a log whose disks were all put back gives a slot two owners
 - [slow-log-read](bugs/slow-log-read.md): a large log was never read over a slow link
-- [witness-gaps](bugs/witness-gaps.md): a log that is put back with its witnesses is led behind a partition
+- [witness-gaps](bugs/witness-gaps.md) (**open**): a log that is put back with its witnesses is led behind a partition
 - [witness-majority](bugs/witness-majority.md) (**open**): a few dead switches of a large tier can stop every failover
 
 ## The test rigs

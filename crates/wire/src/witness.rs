@@ -5,8 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::format::is_default;
-use crate::table::{RoutingTable, Version};
+use crate::table::RoutingTable;
 use crate::{Identity, Incarnation, Time};
 
 /// How far a log has come. Only what nodes act on counts: each change of the table, and each planned move.
@@ -36,12 +35,6 @@ pub struct Store {
     /// If the switch has the first, it is to store the second in its place. The leader has checked that its log leads
     /// from the one to the other.
     pub replace: Option<(Memory, Position)>,
-    /// If the switch then has this position, a leader that trusts its log has found it up to date. Since format 9.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub vouch: Option<Position>,
-    /// Asks for [`Stored::newest`]. Since format 9.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub calls_the_roll: bool,
 }
 
 /// The answer to a [`Store`].
@@ -54,12 +47,6 @@ pub struct Stored {
     /// As in the switch's request to join.
     pub process: u32,
     pub address: SocketAddr,
-    /// Whether a leader has [vouched](Store::vouch) for this process, whose position is therefore no old copy. Since format 9.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub is_vouched: bool,
-    /// In a roll call, the latest table that this process has had, found on its disk, or heard of from a worker. Since format 9.
-    #[serde(default, skip_serializing_if = "is_default")]
-    pub newest: Version,
 }
 
 /// The contents of a switch's file `position`.
@@ -76,6 +63,6 @@ pub struct TableFile {
     /// The latest that the switch has had.
     pub incarnation: Incarnation,
     /// This member has been asked to exit, so the log may have let it resign.
-    #[serde(default, skip_serializing_if = "is_default")]
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
     pub was_leaving: bool,
 }

@@ -3,7 +3,7 @@
 //! It does so whether or not it has joined, since after a power cut no switch can join until a majority has answered.
 
 use ferry_wire::message::{Message, Report};
-use ferry_wire::table::{Applicant, Version};
+use ferry_wire::table::Applicant;
 use ferry_wire::witness::{Memory, PositionFile, Store, Stored, Token};
 use ferry_wire::{CoordinatorId, Identity, NodeId, Time};
 
@@ -26,14 +26,9 @@ pub struct Witness {
     probing_since: Option<Time>,
     /// and when the last one ended.
     probed_at: Time,
-    /// The history in which a leader has vouched for this process. It is not saved, since the disk may be put back.
-    vouched_in: Option<Identity>,
-    /// The latest table that this process knows of, in the last history that it has had to do with.
-    newest: (Identity, Version),
 }
 
-/// With whether it calls the roll.
-type Asker = (CoordinatorId, Identity, Token, bool);
+type Asker = (CoordinatorId, Identity, Token);
 
 impl Witness {
     pub fn new(on_disk: Option<PositionFile>) -> Self {
@@ -46,22 +41,11 @@ impl Witness {
         known.map_or(Memory::Blank(applicant.process), |file| Memory::At(file.position))
     }
 
-    pub fn note_table(&mut self, of: Identity, version: Version) {
-        self.newest = (of, version.max(self.newest_in(of)));
-    }
-
-    fn newest_in(&self, of: Identity) -> Version {
-        if self.newest.0 == of { self.newest.1 } else { 0 }
-    }
-
     pub fn handle_store(&mut self, from: CoordinatorId, of: Identity, store: Store, applicant: &Applicant) {
-        let asker = (from, of, store.token, store.calls_the_roll);
+        let asker = (from, of, store.token);
         match store.replace.filter(|&(expected, _)| expected == self.memory(of, applicant)) {
             Some((_, position)) => self.accepted = Some(PositionFile { identity: of, position }),
             None => self.to_answer.push(asker),
-        }
-        if store.vouch.map(Memory::At) == Some(self.memory(of, applicant)) {
-            self.vouched_in = Some(of);
         }
         if self.accepted != self.synced {
             self.awaits_disk = Some(asker);
@@ -97,17 +81,9 @@ impl Witness {
             self.writing = self.accepted;
             out.saves.extend(self.writing.map(Save::Position));
         }
-        while let Some((to, of, token, calls_the_roll)) = self.to_answer.pop() {
+        while let Some((to, of, token)) = self.to_answer.pop() {
             let Applicant { process, address, .. } = *applicant;
-            let stored = Stored {
-                token,
-                memory: self.memory(of, applicant),
-                is_synced,
-                process,
-                address,
-                is_vouched: self.vouched_in == Some(of),
-                newest: if calls_the_roll { self.newest_in(of) } else { 0 },
-            };
+            let stored = Stored { token, memory: self.memory(of, applicant), is_synced, process, address };
             out.messages.push((NodeId::Coordinator(to), None, Message::Report(of, Report::Stored(stored))));
         }
     }

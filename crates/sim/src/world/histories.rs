@@ -47,35 +47,6 @@ impl World {
                 let confirmation = Confirmation { take: Some(take), ..Confirmation::default() };
                 self.request(self.leader(), Request::Confirm { confirmation, key: None });
             }
-        } else if self.now >= self.confirm_at && self.healed && self.identity().is_some() {
-            self.confirm_at = self.now + ms(100);
-            self.confirm_for_the_missing();
-        }
-    }
-
-    /// Confirms a log that has restarted with its witnesses, if the status says that it waits for a node which will never run
-    /// again, or for an instance which may have come back at another address.
-    fn confirm_for_the_missing(&mut self) {
-        let missing = self.nodes.iter().filter_map(|node| {
-            let is_dead = node.process.is_none() && node.due == ferry_wire::Time::NEVER;
-            match node.id {
-                _ if !self.cluster().table.members.contains_key(&node.id) => None,
-                ferry_wire::NodeId::Worker(worker) => (is_dead || self.setup.other_port_percent > 0)
-                    .then(|| format!("instance {}", worker.instance())),
-                other => is_dead.then(|| other.to_string()),
-            }
-        });
-        let names = Vec::from_iter(missing);
-        if !names.is_empty()
-            && !self.store.head.is_trusted
-            && let Some(status) = self.leaders_status()
-            && let Some(problem) = status.problems.iter().find(|it| it.topic == "restart")
-            && names.iter().any(|name| problem.message.contains(name))
-        {
-            self.request(
-                self.leader(),
-                Request::Confirm { confirmation: Confirmation::default(), key: None },
-            );
         }
     }
 

@@ -176,8 +176,6 @@ fn a_log_that_was_outlasted_and_returns_gives_no_second_owner() {
     let (disks, backup) = (script.wait(s(1)).world.copy_the_disks(), script.world.back_up());
     script.lose_the_log().restore(&backup).run_on(s(10));
     script.restart(&COORDINATORS).world.rewind_the_disks(disks);
-    script.run_on(s(2));
-    script.confirm_the_log();
     for node in [B, C, SWITCHES[0]] {
         script.restart(&[node]).run_on(s(6));
         assert_eq!(script.servers(0), [A], "{}", script.world.transcript);

@@ -360,8 +360,7 @@ fn nor_does_a_scale_after_which_most_switches_restart() {
 fn nor_does_one_after_which_the_coordinators_restart_too() {
     let mut script = Script::silent(Setup { threads: vec![1; 6], ..Setup::plain(30) }, 0);
     script.begin(Goal::Scale(5)).skip(s(5)).unplug(&workers(0..3), s(22)).begin(Goal::Scale(6)).wait(s(4));
-    script.now(&[SWITCHES, COORDINATORS].concat(), Harm::Crash, ms(100)).wait(s(2));
-    script.confirm_the_log().expect_of(&["fenced"], s(18), &[]);
+    script.now(&[SWITCHES, COORDINATORS].concat(), Harm::Crash, ms(100)).expect_of(&["fenced"], s(20), &[]);
 }
 
 /// The spare is filled before any node has missed an instance.
