@@ -240,6 +240,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [half-close](bugs/half-close.md): a half-closed connection died after four idle minutes
 - [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answers forged TCP segments with no limit
 - [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
+- [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
 - [reused-port](bugs/reused-port.md): a busy connection was reset if it reused a port about 274 s after the last

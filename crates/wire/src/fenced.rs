@@ -39,6 +39,12 @@ impl RoutingTable {
         running.map(|it| it.worker.instance()).collect()
     }
 
+    /// The order in which each of those handed out each of its slots' ports.
+    pub(crate) fn orders_that_may_wake(&self) -> BTreeSet<(SlotId, u8)> {
+        let running = self.fenced_workers.iter().filter(|it| it.stopped_in.is_none());
+        running.flat_map(|it| &it.slots).map(|&(slot, deaths)| (slot, deaths % PORT_ORDERS)).collect()
+    }
+
     pub(crate) fn note_fenced(&mut self, worker: WorkerId, had: Applicant, slots: &[SlotId]) {
         // An owner that had the order of a listed one has given no port to UDP. So the list has a bound.
         let listed = BTreeSet::from_iter(self.fenced_workers.iter().flat_map(|it| &it.slots).copied());

@@ -115,3 +115,19 @@ fn the_table_lists_no_more_owners_of_a_slot_than_there_are_orders() {
     (0..100).for_each(|instance| fail_over_to(&mut table, instance));
     assert_eq!(table.fenced_workers.len(), 4);
 }
+
+#[test]
+fn one_owner_that_may_wake_keeps_no_later_successor_from_all_ports() {
+    let mut table = new_table();
+    fail_over_to(&mut table, 0);
+    let paused = ports_given(&table, Transport::Udp);
+    for instance in 1..10 {
+        fail_over_to(&mut table, instance);
+        if instance > 1 {
+            table.apply(&Change::FencedNews(FencedNews::Stopped(InstanceId(instance - 1))));
+            table.apply(&Change::FencedNews(FencedNews::HoldDownEnded(table.version)));
+        }
+        let ports = ports_given(&table, Transport::Udp);
+        assert!(ports.len() >= 7800 && ports.is_disjoint(&paused), "instance {instance} has {}", ports.len());
+    }
+}
