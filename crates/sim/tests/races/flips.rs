@@ -39,7 +39,10 @@ fn a_log_that_loses_an_announced_flip_logs_it_again_though_the_source_is_dead() 
     // The witnesses forget what their disks have yet to store. Switch 2 keeps its new route.
     script.now(&SWITCHES[..2], Harm::Crash, ms(100)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD);
     script.world.rewind_the_disks(disks);
-    for _ in 0..100 {
+    for step in 0..100 {
+        if step == 15 {
+            script.confirm_the_log();
+        }
         script.run_on(ms(100));
         assert!(script.servers(1).iter().all(|&server| server == B));
     }
@@ -69,7 +72,10 @@ fn a_switch_that_alone_has_a_lost_flip_finds_the_successor_of_its_dead_destinati
         script.now(&SWITCHES[..2], Harm::Crash, ms(100)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD);
         script.world.rewind_the_disks(disks);
         script.world.talking = false;
-        for _ in 0..300 {
+        for step in 0..300 {
+            if step == 15 {
+                script.confirm_the_log();
+            }
             script.run_on(ms(100));
             assert!(script.servers(1).len() <= 1);
         }
@@ -87,10 +93,12 @@ fn a_rewound_log_announces_no_flip_of_a_move_that_the_witnesses_never_stored() {
     script.now(&SWITCHES[2..], cut(&COORDINATORS), ms(500));
     assert_eq!(script.begin(Goal::Drain(InstanceId(0))).wait(ms(500)).servers(0), [B]);
     script.now(&[B, SWITCHES[0], SWITCHES[1]], cut(&COORDINATORS), FOR_GOOD).world.rewind_the_disks(disks);
-    script.run_on(s(4));
+    script.run_on(s(2));
+    script.confirm_the_log().run_on(s(2));
     script.begin(Goal::Drain(InstanceId(0))).run_on(s(2));
     // A new leader asks how each open move ended.
-    script.now(&COORDINATORS, Harm::Crash, ms(100)).run_on(s(4));
+    script.now(&COORDINATORS, Harm::Crash, ms(100)).run_on(s(2));
+    script.confirm_the_log().run_on(s(2));
     assert_eq!((script.serving(), script.servers(0)), (vec![2], vec![B]), "{}", script.world.transcript);
     assert!(
         opens_through_the_last_switch(&mut script, 0),
