@@ -27,6 +27,9 @@ A turn that stalls on page faults also [no longer passes for an overload](short-
 
 `flood:udp` passed on this host even before the fix, so it could not confirm it. With both workers on one core and 380,000 flows a second, one run before both changes shed 483 packets, and one after them none.
 
+A flood at one VIP is now also shed before other tenants from any number of sources, and [has a queue of its own](../decisions/floods.md#the-wait). In the simulator other tenants then lose nothing, and a request takes 40 ms at most.
+On a crowded machine they lost nothing either, but requests took up to 138 ms, and three drains of nine were not over in 50 s.
+
 ## Cost
 A slot reserves two to four times the address space of its records, where it reserved up to twice. Pages that are not used take no memory. The index of a slot that has moved is a ninth larger on average.
 

@@ -9,10 +9,11 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::datagram::{Admit, Demand, Load};
 
+use super::flood::{Lane, Lanes, Party};
 use super::queue::{Queue, Waiting};
 use super::senders::Rank;
 use super::{BUDGET, BURST};
-use crate::timing::{RETRANSMIT_SET_ASIDE, STALL};
+use crate::timing::{RETRANSMIT_SET_ASIDE, STALL, Timing};
 
 /// The reasons that a packet is shed under: it would open a connection, or belongs to one.
 pub const NEW: &str = "new";
@@ -53,6 +54,8 @@ const BURST_WINDOWS: u32 = (BURST.as_millis() / BUDGET.as_millis()) as u32;
 /// A link that is handed an overloaded worker's packets has no room for bursts for this long. More of that worker's slots are
 /// likely to follow, and their packets have no time left to wait behind a burst.
 const NO_BURST_FOR: Duration = Duration::from_millis(250);
+/// A link looks for a flood once this part of its window is in use.
+const WATCHED_FROM_DIVISOR: u32 = 4;
 /// See [`Admission::round_trip_s`].
 const LONGEST_ROUND_TRIP_S: f32 = 0.5;
 const EXPIRE_HELD_EVERY: Duration = Duration::from_millis(2);
@@ -82,6 +85,8 @@ pub struct Admission {
     /// If this is longer than the [`BUDGET`], the window is stretched to cover it. It grows while packets wait for a worker that is idle, as they
     /// do for one that is far away, and shrinks otherwise.
     round_trip_s: f32,
+    /// The least that an acknowledgement has ever taken on its way. None if they have all come by a ring.
+    shortest_round_trip: Option<Duration>,
     credit: Credit,
     /// Only while packets wait, or have lately.
     backlog: Option<Box<Backlog>>,
@@ -90,7 +95,7 @@ pub struct Admission {
 /// The waiting packets, and what goes with them.
 #[derive(Default)]
 pub struct Backlog {
-    pub queue: Queue,
+    pub lanes: Lanes,
     /// When a packet was last shed.
     shed_at: Option<Time>,
     /// How many have been numbered beyond the window since it last had room.
@@ -112,6 +117,8 @@ pub struct Credit {
     overloaded_at: Time,
     /// The same for the workers that slots have come from. It counts only for the packets that waited for those.
     source_overloaded_at: Time,
+    /// Whose flood they were waiting with.
+    flood: Option<Party>,
 }
 
 impl Credit {
@@ -153,6 +160,7 @@ impl Admission {
             busy_at: now,
             overloaded_since: now,
             round_trip_s: 0.0,
+            shortest_round_trip: None,
             credit: Credit::default(),
             backlog: None,
         }
@@ -176,14 +184,14 @@ impl Admission {
     }
 
     pub fn waiting_packets(&self) -> u32 {
-        self.backlog.as_ref().map_or(0, |backlog| backlog.queue.packets())
+        self.backlog.as_ref().map_or(0, |backlog| backlog.lanes.packets())
     }
 
     /// When the oldest packet that waits arrived. Never, if none does.
     #[inline]
     pub fn oldest(&self) -> Time {
         let backlog = self.backlog.as_ref().filter(|_| self.waiting_bytes > 0);
-        backlog.and_then(|it| it.queue.front()).map_or(Time::NEVER, |it| it.arrived_at)
+        backlog.and_then(|it| it.lanes.front()).map_or(Time::NEVER, |it| it.arrived_at)
     }
 
     /// Whether packets wait for a worker that has time to spare.
@@ -197,6 +205,45 @@ impl Admission {
     pub fn has_room(&self, outstanding: u32, age: impl FnOnce() -> Duration) -> bool {
         let used = outstanding + self.held;
         used < self.window || used < self.burst_limit(age())
+    }
+
+    /// Whether each packet must be [counted](Self::is_next) before it is numbered, since it may be part of a flood.
+    #[inline]
+    pub fn is_watched(&self, outstanding: u32, timing: &Timing) -> bool {
+        // In a large tier a worker with time to spare gathers its acks for longer than a window lasts.
+        outstanding > self.window / WATCHED_FROM_DIVISOR && (self.is_behind() || !timing.is_large)
+    }
+
+    /// Counts a packet that has just been read. Returns whether it has no other to wait behind, and is no part of a flood.
+    pub fn is_next(&mut self, &Waiting { arrived_at, sender, side: network, .. }: &Waiting) -> bool {
+        // The backlog of a stall is served in order, or its oldest packets would outlast their grace.
+        let may_begin = self.granted > 0 && self.credit.grace.is_zero();
+        let lanes = &mut self.backlog.get_or_insert_default().lanes;
+        lanes.count(arrived_at, sender, network, (self.granted, may_begin));
+        lanes.ordinary.packets() == 0 && lanes.lane_of(sender, network) == Lane::Ordinary
+    }
+
+    /// The link has numbered a packet that it had counted.
+    pub fn note_numbered(&mut self, now: Time) {
+        self.backlog.iter_mut().for_each(|backlog| backlog.lanes.note_numbered(now, self.granted));
+    }
+
+    /// The lane whose oldest packet is to be numbered next, and whether a link with so many `outstanding` has room for it.
+    pub fn next_lane(&self, now: Time, outstanding: u32) -> Option<(Lane, bool)> {
+        let lanes = &self.backlog.as_ref()?.lanes;
+        if let Some(it) = lanes.ordinary.front() {
+            return Some((Lane::Ordinary, self.has_room(outstanding, || now - it.arrived_at)));
+        }
+        let (it, withheld) = (
+            lanes.flood.front()?,
+            (self.granted as f32 * lanes.withheld(now, self.shortest_round_trip.unwrap_or_default())) as u32,
+        );
+        let has_room = match withheld {
+            0 => self.has_room(outstanding, || now - it.arrived_at),
+            _ if lanes.is_owed_a_packet(now) => outstanding + self.held < self.window,
+            _ => outstanding + self.held < self.window.saturating_sub(withheld).max(1),
+        };
+        Some((Lane::Flood, has_room))
     }
 
     /// The time that a packet has spent already is taken off the time that it may queue at the worker.
@@ -248,8 +295,13 @@ impl Admission {
         if it.unread_for >= STALL {
             self.credit.grace = self.credit.grace.max(grace_for(it.unread_for));
         }
-        backlog.queue.push(it);
-        self.waiting_bytes = backlog.queue.bytes();
+        backlog.lanes.push(it);
+        self.waiting_bytes = backlog.lanes.bytes();
+    }
+
+    /// Puts all waiting packets in the ordinary lane, in order of arrival.
+    pub fn end_flood(&mut self) {
+        self.backlog.iter_mut().for_each(|backlog| backlog.lanes.end());
     }
 
     /// Lends out the queue, so that the link can copy the oldest packet into its own buffer. [`Self::pop`] must follow.
@@ -257,29 +309,34 @@ impl Admission {
         self.backlog.take().unwrap_or_default()
     }
 
-    /// Takes the queue back, and forgets its oldest packet.
-    pub fn pop(&mut self, mut backlog: Box<Backlog>) {
-        backlog.queue.pop();
-        (self.waiting_bytes, self.backlog) = (backlog.queue.bytes(), Some(backlog));
+    /// Takes the queue back, and forgets the oldest packet of one lane.
+    pub fn pop(&mut self, mut backlog: Box<Backlog>, lane: Lane) {
+        backlog.lanes.queue(lane).pop();
+        (self.waiting_bytes, self.backlog) = (backlog.lanes.bytes(), Some(backlog));
     }
 
     /// Sheds the oldest packets for as long as they are past their deadlines, and shows each to `shed` with its reason.
     /// A link whose share of its `store_used` is over half has shorter deadlines, since a full buffer would drop the packets of all senders alike.
     ///
-    /// True if it stops at a packet that must be numbered even if the window is full. A window that has shrunk may
+    /// Names the lane if it stops at a packet that must be numbered even if the window is full. A window that has shrunk may
     /// stay full for longer than any deadline, and the few packets of light senders would then go with the flood.
     /// One that is past its own deadline is shed like any other, or nothing would bound its delay.
     #[inline]
-    pub fn shed(&mut self, now: Time, store_used: f32, mut shed: impl FnMut(&[u8], &'static str)) -> bool {
-        let Some(backlog) = self.backlog.as_mut().filter(|_| self.load > Load::Light) else { return false };
-        let mut is_spared = false;
+    pub fn shed(
+        &mut self,
+        now: Time,
+        store_used: f32,
+        mut shed: impl FnMut(&[u8], &'static str),
+    ) -> Option<Lane> {
+        let backlog = self.backlog.as_mut().filter(|_| self.load > Load::Light)?;
+        let mut spared = None;
         // Deadlines that fell and rose with each shedding would cut off the front of the queue, whoever had sent it.
         backlog.was_short_of_memory |= store_used > SHORT_OF_MEMORY_FROM;
         let is_short_of_memory = backlog.was_short_of_memory;
         let is_draining = self.load == Load::Draining;
         // Nothing is shed or spared for a worker that is silent.
         if now >= self.heard_at + STALL {
-            return false;
+            return None;
         }
         // Ages stand still between acknowledgements, but later packets could shorten a deadline.
         let may_shed = now < self.heard_at + SHED_WITHIN;
@@ -292,30 +349,48 @@ impl Admission {
             usual if is_short_of_memory => deadline_in_shortage(rank, usual, store_used),
             usual => usual,
         };
-        while let Some(it) = backlog.queue.front()
-            && let age = now - it.arrived_at
-            && age >= it.unread_for + SHORTEST_DEADLINE
-            && self.credit.has_met_overload(&it)
-            && age >= self.credit.grace + if is_short_of_memory { Duration::ZERO } else { least }
-            && let Some(rank) = backlog.queue.rank_of_front()
-            && let Some(it) = backlog.queue.front()
-        {
-            if age < self.credit.grace + deadline_of(&rank) {
-                is_spared = rank.heavier > SPARED_FROM
-                    && backlog.queue.packets() > SPARED_FROM_PACKETS
-                    && backlog.spared < self.granted / 2;
-                break;
+        for lane in [Lane::Ordinary, Lane::Flood] {
+            // A flood may wait here for the time that it is kept from waiting at the worker.
+            let (extra, in_flood) = match lane {
+                Lane::Ordinary => (Duration::ZERO, backlog.lanes.flood.packets()),
+                Lane::Flood if backlog.lanes.flood.packets() == 0 => break,
+                Lane::Flood if is_short_of_memory => (Duration::ZERO, 0),
+                Lane::Flood => (
+                    BUDGET.mul_f32(backlog.lanes.withheld(now, self.shortest_round_trip.unwrap_or_default())),
+                    0,
+                ),
+            };
+            let (grace, is_first) =
+                (self.credit.grace + extra, lane == Lane::Ordinary || backlog.lanes.ordinary.packets() == 0);
+            let queue = backlog.lanes.queue(lane);
+            while let Some(it) = queue.front()
+                && let age = now - it.arrived_at
+                && age >= it.unread_for + SHORTEST_DEADLINE
+                && self.credit.has_met_overload(&it)
+                && age >= grace + if is_short_of_memory { Duration::ZERO } else { least }
+                && let Some(rank) = queue.rank_of_front()
+                && let Some(it) = queue.front()
+            {
+                let packets = queue.packets() + in_flood;
+                let rank = behind_flood(rank, in_flood as f32 / packets as f32);
+                if age < grace + deadline_of(&rank) {
+                    let is_spared = rank.heavier > SPARED_FROM && packets > SPARED_FROM_PACKETS;
+                    if is_spared && is_first && backlog.spared < self.granted / 2 {
+                        spared = Some(lane);
+                    }
+                    break;
+                }
+                if !may_shed {
+                    break;
+                }
+                shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });
+                queue.pop();
+                backlog.shed.0 += 1;
+                backlog.shed_at = Some(now);
             }
-            if !may_shed {
-                break;
-            }
-            shed(it.packet, if it.sender.is_syn() { NEW } else { OPEN });
-            backlog.queue.pop();
-            backlog.shed.0 += 1;
-            backlog.shed_at = Some(now);
         }
-        self.waiting_bytes = backlog.queue.bytes();
-        is_spared
+        self.waiting_bytes = backlog.lanes.bytes();
+        spared
     }
 
     /// Takes what came with an acknowledgement. None sets no limit.
@@ -325,6 +400,9 @@ impl Admission {
         let last = std::mem::replace(&mut self.heard_at, now);
         if self.load < Load::Overloaded && load >= Load::Overloaded {
             self.overloaded_since = now;
+        }
+        if let Some(backlog) = self.backlog.as_mut().filter(|_| load == Load::Light) {
+            backlog.lanes.note_idle_worker(now);
         }
         (self.window, self.load) = (window, load);
         if self.is_behind() {
@@ -355,6 +433,9 @@ impl Admission {
             if took_over_at >= Some(last) && self.credit.grace.is_zero() {
                 self.credit.grace = grace_for(now - oldest);
             }
+            if let Some(backlog) = self.backlog.as_mut().filter(|_| self.credit.grace >= STALL) {
+                backlog.lanes.note_stall(backlog.shed_at);
+            }
         }
     }
 
@@ -367,6 +448,12 @@ impl Admission {
         if self.round_trip_s > 0.0 && self.waiting_bytes == 0 {
             self.round_trip_s = self.round_trip_s.min((2 * took).max(BUDGET).as_secs_f32());
         }
+    }
+
+    /// The same, less the time for which the worker may have gathered it.
+    #[inline]
+    pub fn note_way(&mut self, took: Duration) {
+        self.shortest_round_trip = Some(self.shortest_round_trip.map_or(took, |it| it.min(took)));
     }
 
     /// Stretches the window that has just come. A packet that is processed stays outstanding for this mean `delay` of its ack.
@@ -455,16 +542,17 @@ impl Admission {
         let mut credit = self.credit;
         if let Some(backlog) = self.backlog.as_mut().filter(|_| self.waiting_bytes > 0) {
             // So long a wait with no overload is due to short stalls, which the next worker knows nothing of.
-            if let Some(it) = backlog.queue.front()
+            if let Some(it) = backlog.lanes.front()
                 && now - it.arrived_at > LONGEST_DEADLINE
                 && !credit.has_met_overload(&it)
             {
                 credit.grace = credit.grace.max(grace_for(now - it.arrived_at));
             }
+            credit.flood = backlog.lanes.party();
             backlog
-                .queue
+                .lanes
                 .give_up(|it| take(Waiting { has_left_overload: self.credit.has_met_overload(&it), ..it }));
-            self.waiting_bytes = backlog.queue.bytes();
+            self.waiting_bytes = backlog.lanes.bytes();
         }
         credit
     }
@@ -482,8 +570,9 @@ impl Admission {
         }
         self.credit.grace = self.credit.grace.max(credit.grace);
         self.credit.source_overloaded_at = self.credit.source_overloaded_at.max(overloaded_at);
-        backlog.queue.merge(packets);
-        (self.waiting_bytes, self.busy_at) = (backlog.queue.bytes(), now);
+        backlog.lanes.begin(now, credit.flood);
+        backlog.lanes.merge(packets);
+        (self.waiting_bytes, self.busy_at) = (backlog.lanes.bytes(), now);
     }
 
     /// What to tell the worker, if so many packets are `outstanding`, and the `oldest` of those arrived then.
@@ -498,7 +587,7 @@ impl Admission {
         let backlog = self.backlog.as_ref().filter(|_| self.waiting_bytes > 0);
         let grace_ms = backlog.map_or(0, |_| self.credit.grace.as_millis() as i64);
         Demand {
-            packets: outstanding + backlog.map_or(0, |it| it.queue.packets()),
+            packets: outstanding + backlog.map_or(0, |it| it.lanes.packets()),
             age_ms: age_ms.min(u16::MAX.into()) as u16,
             late_ms: (age_ms - grace_ms).clamp(i16::MIN.into(), i16::MAX.into()) as i16,
             shed_per_s: backlog.filter(|it| now - it.shed.1 < RATE_OVER * 2).map_or(0, |it| it.shed_per_s),
@@ -516,9 +605,20 @@ impl Admission {
 
     /// Frees what it has not needed since the last call. Returns how many bytes that is.
     pub fn shrink(&mut self) -> usize {
-        let freed_bytes = self.backlog.as_mut().map_or(0, |backlog| backlog.queue.shrink());
+        let freed_bytes = self.backlog.as_mut().map_or(0, |backlog| backlog.lanes.shrink());
         let idle = self.backlog.take_if(|_| self.waiting_bytes == 0);
-        freed_bytes + idle.map_or(0, |mut backlog| backlog.queue.shrink())
+        freed_bytes + idle.map_or(0, |mut backlog| backlog.lanes.shrink())
+    }
+}
+
+/// The rank of a packet among all that wait, from that in its own lane. A flood that has this `share` of them goes first.
+fn behind_flood(rank: Rank, share: f32) -> Rank {
+    let is_few = share > SPARED_FROM;
+    Rank {
+        heavier: share + (1.0 - share) * rank.heavier,
+        is_heavy: rank.is_heavy && !is_few,
+        is_syn_flood: rank.is_syn_flood && !is_few,
+        ..rank
     }
 }
 
@@ -583,11 +683,12 @@ mod tests {
             while at >= first_look
                 && admission
                     .shed(Time::ZERO + at + silence, 0.0, |packet, _| shed[usize::from(packet[0])] += 1)
+                    .is_some()
             {
                 assert_eq!(shed[1], 0);
                 let mut backlog = admission.lend();
                 (backlog.spared, spared) = (backlog.spared + 1, spared + 1);
-                admission.pop(backlog);
+                admission.pop(backlog, Lane::Ordinary);
             }
         }
         (spared, shed)
@@ -635,7 +736,7 @@ mod tests {
         }
         assert_eq!(shed[1], 0, "light senders were shed");
         let backlog = admission.lend();
-        admission.pop(backlog);
+        admission.pop(backlog, Lane::Ordinary);
         admission.shed(at(2100), 0.0, |packet, _| shed[usize::from(packet[0])] += 1);
         assert_eq!(shed, [99, 0], "the flood behind the first light packet is shed");
     }

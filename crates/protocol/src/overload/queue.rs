@@ -127,12 +127,16 @@ impl Queue {
 
     /// Adds another queue's packets, each at its place in the order of arrival.
     pub fn merge(&mut self, other: Self) {
-        let mut both = [std::mem::take(self), other];
+        Self::interleave([std::mem::take(self), other], |it| self.push(it));
+    }
+
+    /// Shows the packets of both in order of arrival.
+    pub fn interleave(mut both: [Self; 2], mut show: impl FnMut(Waiting)) {
         let arrival = |queue: &&mut Self| queue.front().map_or(Time::NEVER, |it| it.arrived_at);
         while let Some(older) = both.iter_mut().min_by_key(arrival)
             && let Some(it) = older.front()
         {
-            self.push(it);
+            show(it);
             older.pop();
         }
     }

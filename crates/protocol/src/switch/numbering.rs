@@ -202,20 +202,14 @@ impl Life {
         }
         self.store.used_bytes += ENTRY_BYTES + packet.len();
         link.list(route.link, &mut self.busy);
-        if link.is_open(now, arrived_at) {
-            counts.packets += 1;
-            link.push(arrived_at, route.next_label(slot, side), packet, &self.timing);
-        } else {
+        if !link.is_open(now, arrived_at, &self.timing) {
             let (sender, unread_for) = (Sender::of(packet, self.hash_key[0]), now - arrived_at);
-            link.admission.push(Waiting {
-                arrived_at,
-                unread_for,
-                has_left_overload: false,
-                slot,
-                sender,
-                side,
-                packet,
-            });
+            let it = Waiting { arrived_at, unread_for, has_left_overload: false, slot, sender, side, packet };
+            if !link.is_open_to(now, &it) {
+                return link.admission.push(it);
+            }
         }
+        counts.packets += 1;
+        link.push(arrived_at, route.next_label(slot, side), packet, &self.timing);
     }
 }

@@ -8,14 +8,26 @@ use ferry_wire::datagram::{Admit, Demand, Label};
 use super::Link;
 use crate::link::store::RetransmitBuffer;
 use crate::overload::admission::{Credit, Lag};
+use crate::overload::flood::Lane;
 use crate::overload::queue::{Queue, Waiting};
 use crate::timing::Timing;
 
 impl Link {
-    /// Whether a packet that has just been read may be numbered at once.
+    /// Whether a packet that has just been read may be numbered at once, whoever has sent it.
     #[inline]
-    pub fn is_open(&self, now: Time, arrived_at: Time) -> bool {
-        self.admission.waiting_bytes() == 0 && self.has_room(|| now - arrived_at)
+    pub fn is_open(&self, now: Time, arrived_at: Time, timing: &Timing) -> bool {
+        self.admission.waiting_bytes() == 0
+            && self.has_room(|| now - arrived_at)
+            && !self.admission.is_watched(self.queued_packets, timing)
+    }
+
+    /// The same for one whose sender is known. It may overtake a flood.
+    pub fn is_open_to(&mut self, now: Time, it: &Waiting) -> bool {
+        let is_open = self.admission.is_next(it) && self.has_room(|| now - it.arrived_at);
+        if is_open {
+            self.admission.note_numbered(now);
+        }
+        is_open
     }
 
     /// An owner that is fenced sets no limit, so that the rules for its successor find every packet numbered.
@@ -27,7 +39,12 @@ impl Link {
     /// Whether a packet waits that could be numbered now.
     #[inline]
     pub fn may_admit(&self, now: Time) -> bool {
-        self.admission.waiting_bytes() > 0 && self.has_room(|| now - self.admission.oldest())
+        self.admission.waiting_bytes() > 0 && self.lane_with_room(now).is_some()
+    }
+
+    fn lane_with_room(&self, now: Time) -> Option<Lane> {
+        let (lane, has_room) = self.admission.next_lane(now, self.queued_packets)?;
+        (has_room || self.address.is_none()).then_some(lane)
     }
 
     /// Takes the window that comes with an acknowledgement.
@@ -61,32 +78,42 @@ impl Link {
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            let is_spared = self.admission.shed(now, store_used, &mut shed);
-            let has_room = self.may_admit(now);
-            if !has_room && !is_spared {
-                return;
-            }
-            self.admit_oldest(has_room, &mut number, timing);
+            let spared = self.admission.shed(now, store_used, &mut shed);
+            let with_room = self.lane_with_room(now);
+            let Some(lane) = with_room.or(spared) else { return };
+            self.admit_oldest(lane, with_room.is_some(), &mut number, timing);
+            self.admission.note_numbered(now);
         }
     }
 
     /// Numbers all that wait, whatever the window.
     pub fn admit_all(&mut self, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
+        self.admission.end_flood();
         while self.admission.waiting_bytes() > 0 {
-            self.admit_oldest(true, &mut number, timing);
+            self.admit_oldest(Lane::Ordinary, true, &mut number, timing);
         }
     }
 
-    fn admit_oldest(&mut self, has_room: bool, number: impl FnOnce(&Waiting) -> Label, timing: &Timing) {
+    fn admit_oldest(
+        &mut self,
+        lane: Lane,
+        has_room: bool,
+        number: impl FnOnce(&Waiting) -> Label,
+        timing: &Timing,
+    ) {
         let mut backlog = self.admission.lend();
         backlog.spared = if has_room { 0 } else { backlog.spared + 1 };
-        if let Some(it) = backlog.queue.front() {
+        let overtaken_until = backlog.lanes.overtaken_until();
+        if let Some(it) = backlog.lanes.queue(lane).front() {
             self.push(it.arrived_at, number(&it), it.packet, timing);
             if it.arrived_at < self.mixed_until {
                 self.note_taken_over(it.arrived_at);
+            } else if it.arrived_at < overtaken_until {
+                self.is_from_another &= !self.taken_over.is_empty();
+                self.taken_over.push(self.origin(self.bundles.len()).bundle, it.arrived_at);
             }
         }
-        self.admission.pop(backlog);
+        self.admission.pop(backlog, lane);
     }
 
     /// Some slots have come from another link. Their packets that had no number yet go on waiting here.
