@@ -22,7 +22,7 @@ A right answer comes before an accepted packet, so that rule is now the only one
 One that may have come on either side is refused, and counted as `doubtful_age`.
 
 The three tests of whether a doubt mattered are gone, and so is the search for a port with no recent client.
-The tenures in `age/tenures.rs` are needless too, since they only make an age more exact for steady clocks, and no reply is judged by that any more. They have yet to be deleted.
+So are the tenures, by which a move told its destination how fast each earlier owner's clock had run. They only made an age more exact for steady clocks, and no reply is judged by that any more.
 
 ## Cost
 A prompt reply is refused if it came within about a tenth of a long silence after its flow opened: see [drifting-ages](drifting-ages.md). Most are answers to queries whose clients gave up long before.

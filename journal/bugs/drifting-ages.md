@@ -14,7 +14,7 @@ Since [changed-rate](changed-rate.md) was mended, every reply of doubtful age is
 **Why it is a limit.** Let a switch be frozen for 80 s, and a flow open 42 s into that. In one run the clocks are true, and its answer reaches the switch a second later. In the other the switch's clock gains 3.6 s and loses them again, and the same bytes
 come 3.6 s sooner, for the port's last client. No node reads that clock meanwhile, so all see the same in both runs. Whatever refuses the second must refuse the first. The argument needs clocks that may change their rates by a tenth.
 
-The sections from here on are the history of this bug.
+The sections from here on are the history of this bug. The tenures that they describe have been deleted.
 
 ## How it showed
 In 7 of 4,000 [wider seeds](../decisions/simulator.md#wider-seeds) with long faults and queries. An answer reached a switch just after its query had left, and waited there for 10 to 23 s while the slot moved. It was then refused, though its flow lived.

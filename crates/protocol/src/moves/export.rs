@@ -9,7 +9,6 @@ use ferry_wire::{SlotId, SwitchId, Time};
 
 use super::pre_copy::{PART_RECORDS, WINDOW_PARTS};
 use super::{Party, digest};
-use crate::age::tenures;
 use crate::slots::Owned;
 
 /// So many cursors cost a part about as much as one record.
@@ -21,10 +20,6 @@ const TIMEOUT: Duration = Duration::from_millis(500);
 pub struct Export {
     /// How many more records this pass takes from the slot that it is at, once it has begun on that one.
     records_left: Option<usize>,
-    /// How many of the slots have had their first patch,
-    slots_begun: usize,
-    /// and whether any of those had tenures.
-    has_sent_tenures: bool,
     /// For each slot, the cursors as the destination has them. Few change in a round trip, so a final copy is small
     /// however many switches there are.
     copied_cursors: Vec<Vec<Cursor>>,
@@ -71,16 +66,10 @@ impl Export {
             let taken = records.min(budget);
             let format = party.membership.table().format;
             owned.shut_out(party.lives);
-            let mut patch = export(format, party.now, slot, owned, taken, &mut self.copied_cursors[*next]);
-            if *next == self.slots_begun {
-                patch.tenures = owned.earlier_tenures(party.lag, party.me, party.now, party.clocks);
-                self.has_sent_tenures |= !patch.tenures.is_empty();
-                self.slots_begun += 1;
-            }
+            let patch = export(format, party.now, slot, owned, taken, &mut self.copied_cursors[*next]);
             self.records_left = (taken < records).then_some(records - taken);
             *next += usize::from(self.records_left.is_none());
-            budget =
-                budget.saturating_sub(taken + patch.tenures.len() + patch.cursors.len() / CURSORS_PER_RECORD);
+            budget = budget.saturating_sub(taken + patch.cursors.len() / CURSORS_PER_RECORD);
             patches.push(patch);
         }
         let number = self.count(party.now, &patches);
@@ -97,10 +86,7 @@ impl Export {
                 let format = party.membership.table().format;
                 owned.shut_out(party.lives);
                 let patch = export(format, party.now, slot, owned, usize::MAX, copied_cursors);
-                // Without its own, the earlier ones would seem to be the latest.
-                let is_needed = self.has_sent_tenures || tenures::are_needed(party.lag);
-                let own = is_needed.then(|| owned.own_tenure(party.me, party.now, party.clocks));
-                patches.push(Patch { tenures: own.into_iter().collect(), ..patch });
+                patches.push(patch);
                 lineages.push(lineage);
                 flows += u64::from(owned.flows.flows());
             }

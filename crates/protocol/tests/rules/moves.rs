@@ -383,25 +383,3 @@ fn a_spare_that_may_be_released_to_does_not_exit_without_a_leader() {
         assert_eq!(workers.machine(B).has_left(), !in_move);
     }
 }
-
-/// Some switches have never been heard, so the watermark is far behind. The slot goes to B, and back.
-#[test]
-fn earlier_tenures_go_ahead_of_the_pause() {
-    let mut workers = Workers::new("");
-    workers.release();
-    workers.wait(ms(10));
-    let there = workers.tier.a_move(3);
-    workers.of = Move { source: there.destination, destination: there.source, ..there };
-    let tenures = |said: &Said| -> Vec<_> {
-        let patches = said.transfers.iter().flat_map(|transfer| match transfer {
-            Transfer::Part { patches, .. } | Transfer::FinalCopy { patches, .. } => &patches[..],
-            _ => &[],
-        });
-        patches.flat_map(|patch| &patch.tenures).map(|tenure| tenure.owner.worker).collect()
-    };
-    let offer = Said::from(workers.order(B, Order::PreCopy(workers.of.clone())));
-    let confirmed = workers.tell(B, A, &offer.transfers);
-    workers.tell(A, B, &confirmed.transfers);
-    let handed = Said::from(workers.order(B, Order::Grant(workers.of.epoch, workers.of.digest())));
-    assert_eq!([tenures(&offer), tenures(&handed)], [[A], [B]]);
-}
