@@ -485,6 +485,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [long-quarantine](bugs/long-quarantine.md) (**open**): one slow reading of a switch's clock made an heir refuse new UDP for too long
 - [long-wait-remap](bugs/long-wait-remap.md): a UDP flow whose packets wait through a long fault comes back on another port
 - [outlived-switch](bugs/outlived-switch.md): a packet that outlives its switch opens its ended flow afresh
+- [pause-behind-slow-link](bugs/pause-behind-slow-link.md) (**open**): a worker misses its own pause when its switches' answers are slow
 - [silent-switch](bugs/silent-switch.md): the tier has to guess what a silent switch has been sent
 - [slow-link-doubt](bugs/slow-link-doubt.md): behind a slow link, ever more replies were refused as doubtful
 - [unknown-switch](bugs/unknown-switch.md): one partition ends a flow whose packet arrived in time
@@ -552,4 +553,5 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**open**): one upgrade with the NAT log on missed 1,773 packets
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
+- [overtaken-report](bugs/overtaken-report.md) (**open**): a late report makes a worker with no lease pass for a successor
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port

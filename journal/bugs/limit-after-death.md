@@ -22,4 +22,4 @@ None yet. A worker that had inherited slots pooled their parts of the limit, whi
 fill up and the VIP exceeds its limit, which N28 rules out. Nor did it help where a spare was the successor. A count for the whole tier, as tenants' quotas have, could mend both.
 
 ## Tests
-- `after_a_death_a_vip_takes_back_its_clients_and_no_more_than_its_limit` in `crates/protocol/tests/rules/floods.rs`, expected to fail
+- `after_a_death_a_vip_takes_back_its_clients` in `crates/protocol/tests/rules/floods.rs`, expected to fail

@@ -13,5 +13,8 @@ Successors took the four orders strictly in turn.
 ## Fix
 A successor passes over the orders of owners that may wake. Only when all four are taken is there none, as [woken-owner](woken-owner.md) says.
 
+## Cost
+A successor that passes over one order has nearly the order of the owner before it. Their TCP ports then overlap after one eighth, and not six.
+
 ## Tests
 - `one_owner_that_may_wake_keeps_no_later_successor_from_all_ports` in `crates/flows/tests/slot/woken_owners.rs`

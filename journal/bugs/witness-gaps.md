@@ -45,6 +45,12 @@ So a rule that keeps A idle in the first run also keeps the tier down after a po
 
 The first would end if the leader needed half of the witnesses for every renewal. Then the death of most switches would stop the traffic of the rest.
 
+## A fix that was taken out
+Commits f87fcd2d and 74cb68b2 have a model and a rule: a log that has restarted with most of its witnesses waits until it has heard every node that it lists. By itself that rule allows two owners in the model, through
+a successor that joined after the copies were taken. With a logged resumption, which switches do not cross, it holds in all 894,210 states.
+
+It had a tier wait for its operator in too many cases: when witnesses were merely down, or only the coordinators had restarted. Five races failed with it, of which three lacked only that confirmation. It has not run on real processes.
+
 ## Tests
 - `nor_if_its_leader_goes_on_hearing_only_the_fenced_worker` in `crates/sim/tests/races/old_copies.rs`
 - `a_lease_that_ended_for_want_of_any_switch_is_back_with_the_first` in `crates/sim/tests/races/old_copies.rs`

@@ -146,6 +146,8 @@ fn a_wrong_patch_is_refused_with_its_reason() {
 fn narrow_config() -> Config {
     let mut config = config(16_000);
     config.vips[1].backends.push(backend(2, 1));
+    // The rate of answers is a worker's, and does not move with a slot. So every refusal is answered, and is compared.
+    config.limits.stray_replies_per_s = 1_000_000;
     let timeouts = &mut config.timeouts;
     [timeouts.port_hold_down, timeouts.inherited_ports] = [MILLISECOND * 9, MILLISECOND * 3];
     [timeouts.udp, timeouts.icmp] = [MILLISECOND * 6; 2];

@@ -222,11 +222,9 @@ fn a_vip_has_no_default_share_until_the_upgrade_is_finalized() {
     assert_eq!(bench.flows(), 10_000);
 }
 
-// Known issue: journal/bugs/limit-after-death.md
 /// The worker has 1,600 of the VIP's flows in two slots, and inherits the other two. Their clients return to all four alike.
-#[test]
-#[should_panic(expected = "returning clients are refused")]
-fn after_a_death_a_vip_takes_back_its_clients_and_no_more_than_its_limit() {
+/// Also returns how many of those are taken back.
+fn after_a_death() -> (Bench, u64) {
     let (ours, theirs) = SLOTS.split_at(2);
     let mut bench = Bench::after(&[], MAX_FLOWS, "max_flows = 4000");
     bench.hand(B, Epoch(10), theirs);
@@ -235,7 +233,21 @@ fn after_a_death_a_vip_takes_back_its_clients_and_no_more_than_its_limit() {
     bench.hand(A, Epoch(11), theirs);
     let before = bench.flows();
     bench.flood(Side::Outside, 1600, 1, |n| build(far(10_000 + n), VIP, SYN));
-    assert_eq!(bench.flows(), before + 1600, "returning clients are refused");
+    let taken_back = bench.flows() - before;
+    (bench, taken_back)
+}
+
+// Known issue: journal/bugs/limit-after-death.md
+#[test]
+#[should_panic(expected = "returning clients are refused")]
+fn after_a_death_a_vip_takes_back_its_clients() {
+    assert_eq!(after_a_death().1, 1600, "returning clients are refused");
+}
+
+#[test]
+fn after_a_death_a_vip_takes_no_more_than_its_limit() {
+    let (mut bench, _) = after_a_death();
+    bench.step(Side::Outside, (0..2000).map(|n| build(far(30_000 + n), VIP, SYN)));
     bench.step(Side::Outside, (0..2000).map(|n| build(far(20_000 + n), VIP, SYN)));
     assert_eq!(bench.flows(), 4000);
 }
