@@ -497,14 +497,14 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
 - [forged-source](bugs/forged-source.md): a tenant's peer could use any source address
-- [fragment-size](bugs/fragment-size.md): fragments left larger than they came
+- [fragment-size](bugs/fragment-size.md) (**open**): fragments leave larger than they came
 - [long-overload](bugs/long-overload.md): several seconds of overload delay packets by most of a minute
 - [nested-overlay](bugs/nested-overlay.md): a tenant's own overlay carried no TCP
 - [order-across-switches](bugs/order-across-switches.md) (**limit**): a flow's packets keep their order for each switch, and not across switches
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
 - [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
-- [small-mss](bugs/small-mss.md): segments were larger than their receiver's MSS
+- [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
 - [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
 
@@ -553,5 +553,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**open**): one upgrade with the NAT log on missed 1,773 packets
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
+- [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [overtaken-report](bugs/overtaken-report.md) (**open**): a late report makes a worker with no lease pass for a successor
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port

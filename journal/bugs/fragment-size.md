@@ -1,8 +1,15 @@
 +++
-status = "mended"
+status = "open"
+severity = "low"
+breaks = ["B8"]
+harm = "lost packets"
+summary = "Fragments can leave larger than they came."
+when = "A host sends small fragments because its path drops larger packets in silence."
+effect = "The tier joins them and cuts by the route's MTU, so the datagram never arrives."
+remedy = "Give the route an `mtu` that the whole path carries."
 +++
 
-# fragment-size: fragments left larger than they came
+# fragment-size: fragments leave larger than they came
 
 ## How it showed
 
@@ -14,9 +21,8 @@ The switch forgot the fragments' size when it joined them, and the worker cut by
 
 ## Fix
 
-From format 9 on the switch tells the worker the largest fragment's size, in [a trailer](../decisions/in-a-cards-place.md), and no piece is larger. That is Linux's rule.
-
-Two kinds of packet still go by the route's MTU. One of 576 bytes or less is taken to fit every link, and if it is hairpinned has no hash to keep its fragments apart. One of the eight largest sizes, just under 65,000 bytes, has no room for a trailer.
+Commits ffd0cd19 and af424604 have one: the switch tells the worker the largest fragment's size. They also give UDP with no checksum one before it leaves a shared address in fragments.
+They were taken out with the fix of [small-mss](small-mss.md).
 
 ## Tests
 

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["B6"]
+breaks = ["D47"]
 harm = "outage"
 summary = "A report that arrives late can have an instance fenced though nobody can take its slots."
 when = "Every instance can send but not receive, and one's report overtakes an earlier one. One seed of 30,000 has shown it."

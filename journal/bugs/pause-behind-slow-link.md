@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["B7"]
+breaks = ["D13"]
 harm = "wrong answer"
 summary = "If an instance is paused behind a very slow link, a late UDP reply can reach its port's next client."
 when = "The round trip between a switch and an instance has been over half a second for some time. The instance's machine is then paused, with its clock, for under a tenth of that time."

@@ -1,8 +1,15 @@
 +++
-status = "mended"
+status = "open"
+severity = "low"
+breaks = ["B8"]
+harm = "lost packets"
+summary = "Over virtual links, TCP segments can be larger than their receiver's MSS."
+when = "A host leaves segmentation to its network card, and the far end's MSS is under 1,240."
+effect = "The receiver's link drops the segments that are too large, which was 43% of one upload's packets."
+remedy = "Turn the offload off on that host, with `ethtool -K vxlan tx off`."
 +++
 
-# small-mss: segments were larger than their receiver's MSS
+# small-mss: segments are larger than their receiver's MSS
 
 ## How it showed
 
@@ -14,7 +21,8 @@ The switch cut large packets to a constant.
 
 ## Fix
 
-From format 9 on a flow keeps the smaller of its two ends' MSS, and the worker cuts the switch's pieces to that. [The decision](../decisions/in-a-cards-place.md) has the options.
+Commit ffd0cd19 has one: a flow keeps the smaller of its two ends' MSS, and the worker cuts the switch's pieces to that. It was taken out again. Its longer patches cost a simulated move
+10 or 20 µs more, and three seeds that overload workers then failed: see [overload-by-chance](overload-by-chance.md).
 
 ## Tests
 

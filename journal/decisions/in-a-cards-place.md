@@ -4,7 +4,7 @@
 
 Over a virtual link the switch gets packets that their sender left to a card, and a UDP socket is told nothing of that work but the size of UDP's pieces.
 The first version was checked only by whether a bulk transfer arrived. Cases from operators' reports then showed five faults:
-[urgent-data](../bugs/urgent-data.md), [fast-open](../bugs/fast-open.md), [nested-overlay](../bugs/nested-overlay.md), [big-tcp](../bugs/big-tcp.md), and [small-mss](../bugs/small-mss.md).
+[urgent-data](../bugs/urgent-data.md), [fast-open](../bugs/fast-open.md), [nested-overlay](../bugs/nested-overlay.md), [big-tcp](../bugs/big-tcp.md), and segments larger than their receiver's MSS.
 
 ## The reference
 
@@ -29,18 +29,3 @@ So they are changed only if the outer checksum is wrong before and right after, 
 A tunnel that is not recognized is not counted either. To notice it, the switch would have to check every UDP checksum.
 
 The first guess was that large packets would also arrive inside such tunnels, and need cutting. Linux cuts them before the second tunnel, so none does.
-
-## Keeping to the MSS
-
-| option | verdict |
-| --- | --- |
-| Cut everything to 536 bytes | It makes 2.3 times the packets, and an MSS can be smaller still. |
-| Let the switch remember SYNs | The two directions may take different switches, and a switch keeps no state for a flow. |
-| Let the worker cut any segment that exceeds its receiver's MSS | It needs both ends' exact figures, or it would cut segments that fit. That is four bytes a flow, and a check of each packet. |
-| Mark what was left to a card, and let the worker cut only that | Chosen. One byte a flow is enough, with the smaller MSS rounded down to a multiple of five. It takes the last byte of a record's cache line, which said whether the place was in use, and one impossible value now says that. |
-
-A packet's label has no spare bit, so the mark is a trailer after the packet, which passes through rings, stores and moves untouched. It also carries [the size of fragments](../bugs/fragment-size.md).
-A sender can pad its packets, so the trailer has a tag of 48 bits from the tier's key.
-
-Each packet pays for two comparisons of its last six bytes. Segments with a trailer leave the worker's fast path, and look their flow up twice. Neither cost was timed.
-A connection that was opened before format 9 may have no MSS in its record, and is then cut as before.

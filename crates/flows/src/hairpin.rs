@@ -65,7 +65,7 @@ impl Policy {
             return;
         }
         if lacks_checksum
-            && let Some(sum) = udp_sum(ip::Header::V4(ip, &[]), payload)
+            && let Some(sum) = udp_sum(ip, payload)
             && let Ok((header, _)) = udp::Header::mut_from_prefix(payload)
         {
             header.set_checksum(sum.checksum());
@@ -105,40 +105,6 @@ impl Policy {
             || self.vips.shared_udp_hosts.contains(&address)
     }
 
-    /// Readies a packet for being fragmented on its way out. Two tenants' fragments from a shared address can be joined at
-    /// their server, so UDP gets a checksum if it has none.
-    pub fn protect_fragments(&self, packet: &mut [u8]) {
-        let Some(checksum) = ip::split(packet)
-            .ok()
-            .filter(|&(ip, payload)| lacks_checksum(ip, payload) && self.is_shared(ip.source()))
-            .and_then(|(ip, payload)| Some(udp_sum(ip, payload)?.checksum()))
-        else {
-            return;
-        };
-        if let Ok((_, payload)) = ip::split_mut(packet)
-            && let Ok((header, _)) = udp::Header::mut_from_prefix(payload)
-        {
-            header.set_checksum(checksum);
-        }
-    }
-
-    /// Protects a segment that has been cut from a translated one, and so has another payload.
-    pub fn protect_segment(&self, packet: &mut [u8]) {
-        if let Ok((ip::HeaderMut::V4(ip), payload)) = ip::split_mut(packet) {
-            self.protect_if_hairpinned(ip, payload);
-        }
-    }
-
-    /// Whether a packet is too short to be cut as it came. If it came back, it would have no hash to keep its fragments apart.
-    pub fn is_always_whole(packet: &[u8]) -> bool {
-        packet.len() <= UNFRAGMENTED_BYTES.into()
-    }
-
-    /// Whether every worker reads [trailers](ferry_wire::packet::trailer).
-    pub fn has_trailers(&self) -> bool {
-        self.format >= ferry_wire::format::FORMAT_9
-    }
-
     /// Whether a reassembled packet could have another tenant's bytes, with no checksum to show it.
     pub fn is_unprotected(&self, packet: &[u8]) -> bool {
         ip::split(packet)
@@ -157,9 +123,7 @@ impl Policy {
             Some(Protocol::Udp) if payload.get(6..8) == Some(&udp::NO_CHECKSUM) => {
                 spacing == Spacing::Scattered
             }
-            Some(Protocol::Udp) => {
-                udp_sum(ip::Header::V4(ip, &[]), payload).is_some_and(|sum| !sum.is_right())
-            }
+            Some(Protocol::Udp) => udp_sum(ip, payload).is_some_and(|sum| !sum.is_right()),
             Some(Protocol::Icmp) => !Sum::of(payload).is_right(),
             None => false,
         };
@@ -175,7 +139,7 @@ fn lacks_checksum(ip: ip::Header, payload: &[u8]) -> bool {
     ip.protocol() == Some(Protocol::Udp) && payload.get(6..8) == Some(&udp::NO_CHECKSUM)
 }
 
-fn udp_sum(ip: ip::Header, datagram: &[u8]) -> Option<Sum> {
+fn udp_sum(ip: &ipv4::Header, datagram: &[u8]) -> Option<Sum> {
     let bytes = udp::split(datagram).ok()?.0.total_bytes.get();
     Some(ip.pseudo_header(bytes) + Sum::of(&datagram[..bytes.into()]))
 }

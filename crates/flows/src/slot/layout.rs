@@ -43,8 +43,7 @@ pub const RECORD: Layout = Layout::of::<Record>(&[
     field::<u16>(5, offset_of!(Record, rehearsal), 10),
     field::<Deadline>(2, offset_of!(Record, deadline), 7),
     field::<Timeout>(3, offset_of!(Record, timeout), 7),
-    field::<[u8; Tracker::MSS_OFFSET]>(4, offset_of!(Record, tcp), 7),
-    field::<u8>(6, offset_of!(Record, tcp) + Tracker::MSS_OFFSET, 9),
+    field::<Tracker>(4, offset_of!(Record, tcp), 7),
 ]);
 
 impl Layout {

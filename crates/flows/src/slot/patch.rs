@@ -104,7 +104,7 @@ impl Slot {
         let streams = self.ports.streams.take_changes(&mut left);
         let additions = Additions {
             flow_fields: FLOW.listed_columns(format),
-            record_fields: if places.is_empty() { Vec::new() } else { RECORD.listed_columns(format) },
+            record_fields: RECORD.listed_columns(format),
         };
         let header = Header {
             slot: self.id,

@@ -85,8 +85,7 @@ fn a_final_copy_carries_only_what_changed() {
     export(&mut tier.slots[0], Time::ZERO, 9_000);
     (0..100).for_each(|n| _ = tier.maps(&udp(nth(TENANT, n % 3), SERVER)));
     assert_eq!(tier.slots[0].unexported(), 3);
-    // Three records and the header, which lists their fields. There is no room for a fourth.
-    assert!(export(&mut tier.slots[0], Time::ZERO, 9_000).len() < 3 * 64 + 125);
+    assert!(export(&mut tier.slots[0], Time::ZERO, 9_000).len() < 4 * 59 + 40);
     tier.slots[0].end_export();
     tier.maps(&udp(TENANT, SERVER));
     assert_eq!(tier.slots[0].unexported(), 0);

@@ -5,7 +5,6 @@ use std::net::{IpAddr, SocketAddr};
 use arrayvec::ArrayVec;
 use ferry_wire::Network;
 use ferry_wire::packet::build::{IpPacket, Transport};
-use ferry_wire::packet::trailer::Pieces;
 use ferry_wire::packet::{Protocol, ip, ipv4, ipv6, tcp};
 
 /// How much of a packet an error quotes. That covers the headers of a tunnel or of QUIC, and fits any path back.
@@ -16,23 +15,6 @@ const QUOTED_BYTES: usize = 256;
 fn tcp_ip_header_bytes(packet: &[u8]) -> usize {
     size_of::<tcp::Header>()
         + if ipv6::is_ipv6(packet) { size_of::<ipv6::Header>() } else { size_of::<ipv4::Header>() }
-}
-
-/// What bears on the size in which a packet leaves, besides its route.
-#[derive(Clone, Copy)]
-pub struct Sizes<'a> {
-    pub original: Option<&'a Original>,
-    pub pieces: Option<Pieces>,
-    /// Its connection's, if it is to leave in [segments](Pieces::Segments).
-    pub mss: Option<u16>,
-}
-
-impl Sizes<'_> {
-    /// How large its segments may be on a route with this MTU, if it is one that the tier may cut.
-    pub fn largest_segment(self, packet: &[u8], mtu: usize) -> Option<usize> {
-        let by_mss = self.mss.map_or(mtu, |mss| usize::from(mss) + tcp_ip_header_bytes(packet));
-        (self.pieces == Some(Pieces::Segments)).then_some(by_mss.min(mtu))
-    }
 }
 
 /// A packet as its sender sent it, noted before translation because an MTU may concern it.

@@ -28,11 +28,6 @@ pub fn was_reassembled(packet: &[u8]) -> bool {
     ipv6::split_quoted(packet).is_ok_and(|(_, extensions, _)| extensions.fragment_at.is_some())
 }
 
-/// The least MTU that a packet which came in fragments can be cut to. Its first fragment must have all the headers.
-pub fn least_mtu(packet: &[u8]) -> usize {
-    ip::split(packet).map_or(0, |(header, _)| header.bytes() + 8).max(MIN_MTU)
-}
-
 /// Gives `emit` the fragments of a whole packet that is not [too big](is_too_big), in order. One that fits once its padding
 /// is gone stays whole.
 ///

@@ -17,7 +17,6 @@ pub mod ndp;
 pub mod offload;
 pub mod segment;
 pub mod tcp;
-pub mod trailer;
 pub mod udp;
 
 use std::fmt;

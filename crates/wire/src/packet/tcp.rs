@@ -11,11 +11,6 @@ use super::{Error, ipv4};
 /// RFC 7323, section 2.3.
 pub const MAX_WINDOW_SCALE: u8 = 14;
 
-/// RFC 9293, section 3.7.1.
-pub const DEFAULT_MSS: u16 = 536;
-/// Linux heeds no smaller one, which would have it send little but headers.
-pub const LEAST_MSS: u16 = 48;
-
 const OPTION_PADDING: u8 = 1;
 const OPTION_MSS: u8 = 2;
 const OPTION_WINDOW_SCALE: u8 = 3;
@@ -117,12 +112,6 @@ fn option_value(options: &[u8], kind: u8, bytes: usize) -> Option<usize> {
 fn mss_offset(segment: &[u8]) -> Option<usize> {
     let (_, options, _) = split(segment).ok().filter(|(header, ..)| header.flags.any(Flags::SYN))?;
     Some(size_of::<Header>() + option_value(options, OPTION_MSS, 2)?)
-}
-
-/// The maximum segment size that a SYN's options announce, or else the one that every host takes.
-pub fn mss_or_default(options: &[u8]) -> u16 {
-    option_value(options, OPTION_MSS, 2)
-        .map_or(DEFAULT_MSS, |at| u16::from_be_bytes([options[at], options[at + 1]]))
 }
 
 /// The maximum segment size that a SYN announces.

@@ -31,13 +31,11 @@ impl<'a, M: Machine> Batch<'a, M> {
                 if self.datagrams.is_full() {
                     self.flush();
                 }
-                self.datagrams.push(EdgeDatagram { arrived_at, from, bytes, was_unfinished: false });
+                self.datagrams.push(EdgeDatagram { arrived_at, from, bytes });
             }
-            Ready::Marked(bytes) | Ready::Finished(bytes) => {
+            Ready::Rewritten(bytes) => {
                 self.flush();
-                let was_unfinished = matches!(ready, Ready::Finished(_));
-                self.machine
-                    .handle_edge_batch(self.now, &[EdgeDatagram { arrived_at, from, bytes, was_unfinished }]);
+                self.machine.handle_edge(self.now, arrived_at, from, bytes);
             }
         });
         (0..dropped).for_each(|_| self.tally.add("dropped_total", "congestion_mark"));

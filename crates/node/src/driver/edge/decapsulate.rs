@@ -18,9 +18,7 @@ pub(super) struct Received<'a> {
 /// A datagram that is ready to be read.
 pub(super) enum Ready<'received, 'scratch> {
     Unchanged(&'received [u8]),
-    Marked(&'scratch [u8]),
-    /// It may have been marked too.
-    Finished(&'scratch [u8]),
+    Rewritten(&'scratch [u8]),
 }
 
 /// Gives `deliver` each datagram, ready to be read. Returns how many packets were dropped as a sign of congestion.
@@ -29,16 +27,14 @@ pub(super) fn decapsulate<'a>(received: Received<'a>, mut deliver: impl FnMut(Re
     let Received { bytes, segment_bytes, outer } = received;
     if bytes.len() > segment_bytes && edge::vxlan_packet(bytes).is_some_and(offload::is_one_packet) {
         // The sender asked for UDP segmentation inside the tunnel, so the size is that of the inner datagrams' data.
-        return rewrite(bytes, Some(segment_bytes), outer, &mut |it| deliver(Ready::Finished(it)));
+        return rewrite(bytes, Some(segment_bytes), outer, &mut |it| deliver(Ready::Rewritten(it)));
     }
     let (mut rest, mut dropped) = (bytes, 0);
     loop {
         let datagram;
         (datagram, rest) = rest.split_at(rest.len().min(segment_bytes));
-        if edge::vxlan_packet(datagram).is_some_and(offload::is_unfinished) {
-            dropped += rewrite(datagram, None, outer, &mut |it| deliver(Ready::Finished(it)));
-        } else if outer.concerns_inner() {
-            dropped += rewrite(datagram, None, outer, &mut |it| deliver(Ready::Marked(it)));
+        if outer.concerns_inner() || edge::vxlan_packet(datagram).is_some_and(offload::is_unfinished) {
+            dropped += rewrite(datagram, None, outer, &mut |it| deliver(Ready::Rewritten(it)));
         } else {
             deliver(Ready::Unchanged(datagram));
         }
@@ -122,7 +118,7 @@ mod tests {
     fn datagrams(bytes: &[u8], segment_bytes: usize, outer: u8) -> Vec<Vec<u8>> {
         let mut datagrams = Vec::new();
         decapsulate(Received { bytes, segment_bytes, outer: Ecn::of(outer) }, |ready| {
-            let (Ready::Unchanged(datagram) | Ready::Marked(datagram) | Ready::Finished(datagram)) = ready;
+            let (Ready::Unchanged(datagram) | Ready::Rewritten(datagram)) = ready;
             datagrams.push(datagram.to_vec());
         });
         datagrams
