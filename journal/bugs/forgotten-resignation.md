@@ -34,3 +34,5 @@ No fix has been tried. To resign only after the write would keep a switch with a
 ## Tests
 - `a_flow_is_kept_for_a_new_switch_though_the_last_voter_has_recovered_since_it_resigned` in `crates/sim/tests/races/watermark.rs`
 - Expected to fail: `so_it_is_if_that_voters_disk_hung_from_the_signal_until_the_kill` in `crates/sim/tests/races/watermark.rs`
+
+The simulator's checker takes this refusal for that of a reply of doubtful age, and excuses it. So seeds can miss this bug, and the marked race counts the refusal itself.
