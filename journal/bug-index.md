@@ -556,3 +556,4 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [overtaken-report](bugs/overtaken-report.md) (**open**): a late report makes a worker with no lease pass for a successor
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
+- [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement

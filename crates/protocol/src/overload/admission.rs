@@ -75,6 +75,8 @@ pub struct Admission {
     load: Load,
     /// How long a stall that acknowledgement ended, if any.
     stalled_for: Duration,
+    /// The last acknowledgement ended two long silences, and may have been sent before both by a worker that has died since.
+    is_word_stale: bool,
     /// When it last said that it has no time to spare, or was handed packets that had waited for another.
     busy_at: Time,
     /// When it last began to say that it is overloaded.
@@ -150,6 +152,7 @@ impl Admission {
             heard_at: now,
             load: Load::Light,
             stalled_for: Duration::ZERO,
+            is_word_stale: false,
             busy_at: now,
             overloaded_since: now,
             round_trip_s: 0.0,
@@ -282,7 +285,7 @@ impl Admission {
             return false;
         }
         // Ages stand still between acknowledgements, but later packets could shorten a deadline.
-        let may_shed = now < self.heard_at + SHED_WITHIN;
+        let may_shed = now < self.heard_at + SHED_WITHIN && !self.is_word_stale;
         let now = self.heard_at;
         let least = FIRST_DEADLINE.saturating_sub((now - self.overloaded_since) / FIRST_DEADLINE_FALLS_BY);
         // Grace serves the same purpose, so the two do not add up.
@@ -340,6 +343,7 @@ impl Admission {
             Load::Overloaded | Load::Draining => 0,
         };
         let stalled_for = std::mem::take(&mut self.stalled_for);
+        self.is_word_stale = false;
         if let Some(Lag { oldest, has_stalled, took_over_at }) = lag {
             self.adjust(now, last, outstanding, oldest);
             self.note_silence(now, last, oldest, has_stalled);
@@ -347,6 +351,7 @@ impl Admission {
             let silence = now - last.max(oldest);
             if silence >= STALL * 2 {
                 self.stalled_for = (stalled_for + silence).min(now - oldest);
+                self.is_word_stale = stalled_for >= STALL * 2;
                 if !stalled_for.is_zero() {
                     self.credit.grace = self.credit.grace.max(grace_for(self.stalled_for));
                 }
