@@ -12,6 +12,7 @@ mod network;
 mod operations;
 mod outages;
 mod overload;
+mod parties;
 mod promises;
 mod service;
 mod spikes;

@@ -6,6 +6,7 @@ use ferry_node::local::Process;
 use ferry_wire::api::{Goal, OperationId};
 use ferry_wire::{InstanceId, SlotId, SwitchId, Time};
 
+use super::parties::parties;
 use super::{Case, ratio, seconds};
 use crate::check::Span;
 use crate::history::{Commit, Ending};
@@ -102,6 +103,7 @@ fn follow(case: &Case, request: &Request, id: OperationId, operation: &mut Opera
             operation.flows_moved += logged.flows;
         }
     }
+    operation.parties = parties(history.moves_of(id), commanded);
     let last_flip =
         history.moves_of(id).filter_map(|logged| logged.flipped).max_by_key(|commit| commit.version);
     operation.logged_s = last_flip.map_or(0.0, |commit| seconds(commit.at - commanded));

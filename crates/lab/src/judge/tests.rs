@@ -632,3 +632,14 @@ fn a_run_that_the_runner_spoiled_is_invalid() {
     stage.recording.traffic.totals.socket_drops = 1;
     assert_eq!(stage.judge().verdict, Verdict::Invalid);
 }
+
+#[test]
+fn each_instance_has_its_part_in_an_operation() {
+    let report = Stage::rescale().judge();
+    let parties = &report.operations[0].parties;
+    assert_eq!(
+        parties.iter().map(|it| (it.moves, it.flows)).collect::<Vec<_>>(),
+        [(1, 100), (1, 100), (2, 200)]
+    );
+    assert!(parties.iter().all(|it| (it.planned_s, it.granted_s) == (0.004, 0.010) && it.flipped_s > 0.021));
+}
