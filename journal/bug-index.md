@@ -25,7 +25,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [newcomer-vip](bugs/newcomer-vip.md): a new worker gave a VIP's waiting packets to its next tenant
 - [other-hop](bugs/other-hop.md): bundles were dropped from a next hop that the removed route never had
 - [other-protocol](bugs/other-protocol.md): a forward of TCP broke its host's UDP from the same port
-- [own-address-fragments](bugs/own-address-fragments.md) (**open**): An address that has become a tenant's own may still have others' flows
+- [own-address-fragments](bugs/own-address-fragments.md): An address that had become a tenant's own could still have others' flows
 - [own-route-remembered](bugs/own-route-remembered.md): a route was remembered as removed when only part of it changed hands
 - [peer-bundles-old-holder](bugs/peer-bundles-old-holder.md): a removed tenant's bundles passed from one of its peers
 - [readded-forward-refuses](bugs/readded-forward-refuses.md): a forward that was put back refused its own live UDP flows

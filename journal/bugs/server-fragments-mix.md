@@ -24,7 +24,7 @@ Those are the pool's addresses that are no tenant's own, and any address at whic
 
 A later fragment has no ports. Take one run in which it belongs to the first fragment before it, and one in which two fragments between them were lost. If the checksum fits both, as it does for one wrong join in 65,536, every byte that the tier sees is the same. So any NAT joins them in the second run, or drops an honest packet in the first.
 
-An address that has become a tenant's own [may still have others' flows](own-address-fragments.md).
+An address that has become a tenant's own [counts as shared](own-address-fragments.md) while it has others' flows.
 
 For hairpinned packets the tier is also the sender, and a wrong join must match a hash of 16 bits as well as the sum. IPv4 has no other field that every fragment carries and routers leave alone. A longer hash after the payload would reach the receiver whenever a router reassembled the packet itself. To divide the identifications among tenants would leave each of thousands too few for its own packets.
 

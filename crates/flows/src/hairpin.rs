@@ -98,9 +98,11 @@ impl Policy {
         self.pool.only(ip.source()).is_some() || vip().is_some()
     }
 
-    /// Whether UDP at this address may be of more than one tenant. A retired one keeps the flows that it had.
+    /// Whether UDP at this address may be of more than one tenant. One that is retired or handed over keeps the flows that it had.
     fn is_shared(&self, address: IpAddr) -> bool {
-        let is_a_tenants_own = |it| self.tenants.is_unshared(&it) && self.pool.only(it).is_some();
+        let is_a_tenants_own = |it| {
+            self.tenants.is_unshared(&it) && self.pool.only(it).is_some() && !self.handed_over.contains(&it)
+        };
         matches!(address, IpAddr::V4(it) if self.pool.has_address(it) && !is_a_tenants_own(it))
             || self.vips.shared_udp_hosts.contains(&address)
     }

@@ -9,7 +9,8 @@
 //! The counts do not move with a slot, and take no memory for each flow. Instead a worker counts its records again about once
 //! a second, and in between it follows the flows that open and end, and the slots that come and go.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ferry_wire::tenant::{Named, Usage};
@@ -36,6 +37,8 @@ pub struct Quotas {
     part: f64,
     at_quota: HashMap<TenantId, AtQuota>,
     totals_hold_until: Time,
+    /// The own addresses on which this count has found other tenants' UDP. Whoever finishes the count empties it.
+    pub used_by_others: BTreeSet<Ipv4Addr>,
 }
 
 /// A tenant that holds all the ports of its quota in the tier as a whole.

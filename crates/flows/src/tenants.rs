@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 
-use ferry_wire::{Config, Side};
+use ferry_wire::{Config, Network, Side};
+use foldhash::HashMap;
 use ipnet::{IpNet, Ipv4Net};
 use prefix_trie::PrefixMap;
 
 use crate::pool::Pool;
+use crate::record::{Flow, Kind};
 use crate::table::Party;
 
 /// For each of its routes, the numbers of that route and of its next hops.
@@ -18,6 +20,8 @@ pub struct Tenants {
     has_many_gateways: bool,
     pub has_many_tenants: bool,
     unshared: BTreeSet<Ipv4Addr>,
+    /// Whose each own address is.
+    holders: HashMap<Ipv4Addr, Network>,
 }
 
 impl Tenants {
@@ -37,12 +41,29 @@ impl Tenants {
         }
         tenants.has_many_tenants = config.tenants.iter().len() + usize::from(!tenants.routes.is_empty()) > 1;
         tenants.unshared = pool.unshared().collect();
+        for named in config.tenants.iter() {
+            tenants.holders.extend(named.tenant.public.iter().map(|&own| (own, named.id.into())));
+        }
         tenants
     }
 
     /// Whether this public address is retired, or some tenant's own.
     pub fn is_unshared(&self, address: &Ipv4Addr) -> bool {
         self.unshared.contains(address)
+    }
+
+    pub fn has_own_addresses(&self) -> bool {
+        !self.holders.is_empty()
+    }
+
+    /// The address at which this flow takes UDP from outside, if that is another tenant's own.
+    pub fn others_address_of(&self, flow: &Flow) -> Option<Ipv4Addr> {
+        let address = match flow.kind {
+            Kind::NatUdp => *flow.mapping().ip(),
+            Kind::BalancedUdp if flow.inside().tenant().is_some() => *flow.server().ip(),
+            _ => return None,
+        };
+        (*self.holders.get(&address)? != flow.inside()).then_some(address)
     }
 
     /// A host's tenant, and in the default tenant its longest route and that one's next hops. The only tenant, route or

@@ -96,6 +96,8 @@ impl Transcript {
             Record::SendersHeld(pairs) => step(format_args!("held only for {pairs:?}")),
             Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),
             Record::PortsQuiet(ports) => step(format_args!("quiet {ports:?}")),
+            Record::AddressesHandedOver(addresses) => step(format_args!("handed over {addresses:?}")),
+            Record::AddressesCleared(addresses) => step(format_args!("cleared {addresses:?}")),
             Record::TenantsRefused(_) | Record::FencedNews(_) => {}
             Record::Spread => step(format_args!("spread")),
             Record::TimeoutsFell => step(format_args!("timeouts fell")),

@@ -186,6 +186,11 @@ pub enum Record {
     Tenants(crate::tenant::Changes),
     /// Adds to the named tenants' counts of refused flows. Since format 9.
     TenantsRefused(crate::tenant::Refusals),
+    /// Workers have found other tenants' UDP on these own addresses, so they [count as shared](RoutingTable::handed_over).
+    /// Since format 9.
+    AddressesHandedOver(Vec<Ipv4Addr>),
+    /// These entries of that list have no such UDP any more. Since format 9.
+    AddressesCleared(Vec<(Ipv4Addr, Version)>),
     /// For the history: what the [`Record::Configured`] in the same batch changes, and who asked for it.
     Revised(ConfigChange),
     /// The operation that has just begun may give slots to an instance that a next hop ignores.

@@ -20,6 +20,10 @@ impl Slot {
             tenant
         });
         quotas.count(self.id, holders);
+        if policy.tenants.has_own_addresses() {
+            let found = self.table.records().filter_map(|it| policy.tenants.others_address_of(&it.flow));
+            quotas.used_by_others.extend(found);
+        }
         for (tenant, used) in on_own_addresses {
             let usable = policy.own_addresses(tenant.into()).iter().filter_map(|&it| policy.pool.only(it));
             let ports: usize = usable.map(|address| policy.pool.numbers(self.id, address).len()).sum();

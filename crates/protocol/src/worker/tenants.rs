@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
+use ferry_wire::table::Version;
 use ferry_wire::tenant::{Counts, Totals, Usage};
 use ferry_wire::{TenantId, Time};
 
@@ -21,6 +22,8 @@ const GAP_PER_TENANT: Duration = Duration::from_millis(1);
 pub struct TenantCensus {
     count_at: Time,
     report_at: Time,
+    /// The version of the table with which the count that is under way began.
+    began_in: Version,
     /// The refusals that are reported under `number` until the log has them, so that each is counted once whoever leads.
     unlogged: Vec<(TenantId, u64)>,
     number: u64,
@@ -37,7 +40,13 @@ impl TenantCensus {
             self.unlogged.extend(std::mem::take(&mut self.unreported));
             self.number += 1;
         }
-        Counts { slots, fullest_slots, number: self.number, refusals: self.unlogged.clone() }
+        Counts {
+            slots,
+            fullest_slots,
+            number: self.number,
+            refusals: self.unlogged.clone(),
+            ..Counts::default()
+        }
     }
 }
 
@@ -63,6 +72,9 @@ impl Life<'_> {
         if self.now < census.count_at {
             return;
         }
+        if cx.quotas.next_slot.0 == 0 {
+            census.began_in = self.membership.version();
+        }
         let mut left: Vec<_> = slots.owned().filter(|&slot| slot >= cx.quotas.next_slot).collect();
         left.sort_unstable();
         let mut records = 0;
@@ -74,12 +86,17 @@ impl Life<'_> {
             records += 1 + owned.flows.flows().max(owned.flows.ports_used());
         }
         cx.quotas.finish_count(self.now);
+        let used_by_others = Vec::from_iter(std::mem::take(&mut cx.quotas.used_by_others));
         census.count_at = self.now + COUNT_EVERY;
         if self.now >= census.report_at {
             let report = cx.quotas.take_report();
             census.report_at = self.now + GAP_PER_TENANT * report.len() as u32;
-            let counts = (self.membership.table().format >= FORMAT_9)
-                .then(|| census.counts(slots.count() as u32, &report, cx.quotas.fullest_slots()));
+            let table = self.membership.table();
+            let counts = (table.format >= FORMAT_9).then(|| Counts {
+                used_by_others,
+                began_in: if table.handed_over.is_empty() { 0 } else { census.began_in },
+                ..census.counts(slots.count() as u32, &report, cx.quotas.fullest_slots())
+            });
             self.membership.tell_leader(News::Tenants(report));
             counts.into_iter().for_each(|counts| self.membership.tell_leader(News::TenantCounts(counts)));
         }

@@ -538,9 +538,7 @@ fn a_switch_that_has_stalled_joins_no_fragments_that_came_a_second_apart() {
     }
 }
 
-// Known issue: journal/bugs/own-address-fragments.md
 #[test]
-#[should_panic(expected = "they were joined")]
 fn an_address_that_is_given_to_a_tenant_counts_as_shared_while_it_has_anothers_flows() {
     let shared = routes("tenants", &[("10.0.0.0/24", OLD)]);
     let mut bench = Bench::new(&format!("public = ['203.0.113.1']\n{shared}"));
@@ -560,6 +558,15 @@ fn an_address_that_is_given_to_a_tenant_counts_as_shared_while_it_has_anothers_f
     });
     bench.send_frame((ROUTER, ROUTER), OUTSIDE, &for_new[0]);
     assert!(bench.send_frame((ROUTER, ROUTER), OUTSIDE, &for_old[1]).is_none(), "they were joined");
+
+    let listed = Vec::from_iter(bench.tier.cluster.table.handed_over.clone());
+    let earlier = listed.iter().map(|&(address, version)| (address, version - 1)).collect();
+    for (cleared, passes) in [(earlier, false), (listed, true)] {
+        bench.tier.log(Record::AddressesCleared(cleared));
+        bench.tell(&EVERYONE);
+        bench.send_frame((ROUTER, ROUTER), OUTSIDE, &for_new[0]);
+        assert_eq!(bench.send_frame((ROUTER, ROUTER), OUTSIDE, &for_new[1]).is_some(), passes);
+    }
 }
 
 #[test]

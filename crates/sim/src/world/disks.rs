@@ -127,3 +127,12 @@ impl World {
         }
     }
 }
+
+impl World {
+    /// Begins a new world with the log's disks as a build of this format has founded them.
+    pub fn found_in_format(&mut self, format: u8) {
+        let cluster = ferry_protocol::ClusterState::founded(1, self.setup.config.clone(), Some(format));
+        self.store.fill(&cluster, self.store.head.index + 1);
+        self.checker.history_begins(self.now, cluster, &self.nodes);
+    }
+}

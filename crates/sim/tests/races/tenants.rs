@@ -1,8 +1,10 @@
 //! A named tenant's quota and counts, through rescales and changes of leader, and what the status says of tenants, VIPs and spares.
 
+use std::net::Ipv4Addr;
+
 use ferry_sim::fault::Harm;
-use ferry_sim::{Promise, Setup, ms};
-use ferry_wire::api::Goal;
+use ferry_sim::{Detail, Dice, Promise, Rings, Setup, World, ms, operator, public_address};
+use ferry_wire::api::{Goal, Request};
 use ferry_wire::config::BackendState;
 use ferry_wire::problems::{Problem, Severity};
 use ferry_wire::tenant::{Tenant, TenantStatus};
@@ -10,11 +12,24 @@ use ferry_wire::{Side, SlotId};
 
 use crate::script::*;
 
-fn with_tenant(mut setup: Setup, tenant: Tenant) -> Script {
+fn with_tenant(setup: Setup, tenant: Tenant) -> Script {
+    Script::silent(and_tenant(setup, tenant), 0)
+}
+
+/// Like [`Script::silent`], before the upgrade is finalized.
+pub fn in_format_8(setup: Setup) -> Script {
+    let setup = Setup { rings: on_rings().then_some(Rings::PLAIN), ..setup };
+    let mut world = World::new(setup, Dice::new(0), Detail::Steps);
+    world.found_in_format(8);
+    operator::start(&mut world, 1).unwrap();
+    Script { world, stream: None }
+}
+
+pub fn and_tenant(mut setup: Setup, tenant: Tenant) -> Setup {
     let routes = setup.config.edge.routes.iter().filter(|route| route.side == Side::Tenants);
     let tenant = Tenant { vni: 5001, routes: routes.cloned().map(Into::into).collect(), ..tenant };
     setup.config.tenants = [("acme".into(), tenant)].into_iter().collect();
-    Script::silent(setup, 0)
+    setup
 }
 
 fn with_quota(slots: u32, max_ports: u32) -> Script {
@@ -119,4 +134,65 @@ fn a_tenant_that_has_closed_its_connections_gets_its_quota_again_at_a_new_worker
     assert_eq!(acme(script.wait(s(15))).ports_used, 0);
     try_in(script, 8..16);
     assert_eq!(acme(script.wait(s(3))).ports_used, 24);
+}
+
+/// The default tenant has a UDP flow on the first address, which is then given to the named one. A second address is new to the pool.
+fn hand_over_an_address(script: &mut Script) -> usize {
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(1), true, false);
+    script.wait(ms(100)).configure(|config| {
+        config.public.extend([1, 2].map(|position| public_address(position, false)));
+        let public = vec![config.public[0].address, config.public[1].address];
+        let tenant = Tenant { public, ..config.tenants.get("acme").unwrap().tenant.clone() };
+        config.tenants.apply(&[("acme".into(), Some(tenant))].into());
+    });
+    flow
+}
+
+/// Which addresses are listed as handed over all the while, as this flow goes on for six seconds.
+fn listed_beside(script: &mut Script, flow: usize) -> Vec<Ipv4Addr> {
+    let listed = |script: &Script| script.world.cluster().table.handed_over.clone();
+    let at_first = listed(script.wait(ms(100)));
+    for _ in 0..30 {
+        script.world.traffic.talk_both_ways(flow);
+        assert_eq!(listed(script.wait(ms(200))), at_first);
+    }
+    at_first.into_keys().collect()
+}
+
+#[test]
+fn an_address_that_is_handed_over_counts_as_shared_until_the_last_holders_udp_has_ended() {
+    let (script, first) = (&mut with_tenant(Setup::plain(2), Tenant::default()), public_address(0, false));
+    let flow = hand_over_an_address(script);
+    assert_eq!(listed_beside(script, flow), [first.address]);
+    for instances in [2, 1, 2] {
+        assert_eq!(listed_beside(script.begin(Goal::Scale(instances)), flow), [first.address]);
+    }
+    assert_eq!(listed_beside(script.now(&[LEADER], Harm::Crash, s(2)), flow), [first.address]);
+    // The flow's timeout is two seconds, and its server gets as long again.
+    assert_eq!(script.wait(ms(3700)).world.cluster().table.handed_over.len(), 1);
+    assert_eq!(script.wait(s(4)).world.cluster().table.handed_over.len(), 0);
+    script.end();
+}
+
+#[test]
+fn it_ceases_to_once_that_flows_owner_has_died() {
+    let script = &mut with_tenant(Setup::plain(2), Tenant::default());
+    let flow = hand_over_an_address(script);
+    assert_eq!(listed_beside(script, flow).len(), 1);
+    assert_eq!(
+        script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(12)).world.cluster().table.handed_over.len(),
+        0
+    );
+}
+
+#[test]
+fn an_address_that_was_handed_over_before_the_upgrade_is_found_after_it() {
+    let script = &mut in_format_8(and_tenant(Setup::plain(2), Tenant::default()));
+    let flow = hand_over_an_address(script);
+    assert!(listed_beside(script, flow).is_empty());
+    script.request(Request::Finalize { format: 9, key: None });
+    for _ in 0..3 {
+        script.wait(s(1)).world.traffic.talk_both_ways(flow);
+    }
+    assert_eq!(listed_beside(script, flow), [public_address(0, false).address]);
 }

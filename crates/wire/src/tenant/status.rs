@@ -6,6 +6,8 @@ use std::net::Ipv4Addr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::format::is_default;
+use crate::table::Version;
 use crate::{Incarnation, Owner, TenantId};
 
 /// One tenant, in one worker.
@@ -18,7 +20,7 @@ pub struct Usage {
 }
 
 /// What a worker reports beside each tenant's [`Usage`]. Since format 9.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counts {
     /// How many slots the worker has.
     pub slots: u32,
@@ -29,6 +31,13 @@ pub struct Counts {
     pub number: u64,
     #[serde(with = "crate::fixed")]
     pub refusals: Vec<(TenantId, u64)>,
+    /// The tenants' own addresses on which it has other tenants' UDP flows.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub used_by_others: Vec<Ipv4Addr>,
+    /// The version of the table with which the count began. It is 0 while no address is
+    /// [handed over](crate::table::RoutingTable::handed_over).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub began_in: Version,
 }
 
 /// The leader's answer to a worker's [`Counts`]. Since format 9.

@@ -12,6 +12,7 @@ use ferry_wire::table::Version;
 use ferry_wire::tenant::{Counts, Named, Refusals, TenantStatus, Totals, Usage};
 use ferry_wire::{Owner, TenantId, Time};
 
+use super::handed_over::HandedOver;
 use crate::coordinator::state::ClusterState;
 
 /// How many tenants the status names.
@@ -26,6 +27,7 @@ pub struct TenantUsage {
     at_quota: Vec<(TenantId, u32)>,
     /// The refusals of format 8, which has no record for them.
     unlogged: Refusals,
+    handed_over: HandedOver,
     has_news: bool,
     sum_at: Time,
 }
@@ -65,16 +67,18 @@ impl TenantUsage {
         Totals { incarnation: from.incarnation, logged, at_quota: self.at_quota.clone() }
     }
 
-    pub fn decide(&mut self, now: Time, cluster: &ClusterState) -> Option<Record> {
+    pub fn decide(&mut self, now: Time, cluster: &ClusterState) -> Vec<Record> {
         if now < self.sum_at || !std::mem::take(&mut self.has_news) {
-            return None;
+            return Vec::new();
         }
         self.sum_at = now + SUM_EVERY;
         let refusals = (cluster.table.format >= FORMAT_9).then(|| self.new_refusals(cluster));
         self.reports.retain(|&worker, _| cluster.is_member(worker));
         self.add_up();
         self.find_those_at_quota(cluster);
-        refusals.filter(|it| !it.by_tenant.is_empty()).map(Record::TenantsRefused)
+        let refusals = refusals.filter(|it| !it.by_tenant.is_empty()).map(Record::TenantsRefused);
+        let addresses = self.handed_over.decide(now, cluster, |it| self.reports.get(&it)?.counts.as_ref());
+        refusals.into_iter().chain(addresses).collect()
     }
 
     fn new_refusals(&mut self, cluster: &ClusterState) -> Refusals {

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr};
 
 use ferry_wire::edge_peer::Sides;
-use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::format::{FIRST_TAGGED, FORMAT_9};
 use ferry_wire::removal::removed_routes::RemovedRoute;
 use ferry_wire::table::Change;
 use ferry_wire::tenant::{Changes, Tenant, TenantRoute, Tenants};
@@ -18,6 +18,7 @@ use super::{ClusterState, Rollout};
 impl ClusterState {
     /// `default` are the prefixes that the default tenant is about to get, if they change too.
     pub(in crate::coordinator) fn change_tenants(&mut self, changes: &Changes, default: Option<&[IpNet]>) {
+        self.list_hand_overs(changes);
         let mut wanted = self.config().clone();
         wanted.change_tenants(changes);
         let [changes, deferred] = self.tenants_steps(&wanted);
@@ -42,6 +43,21 @@ impl ClusterState {
         } else if !deferred.is_empty() {
             let (addresses, peers, told) = (public.len(), edge.peers.clone(), self.table.version);
             self.rollout = Some(Rollout { wanted, addresses, peers, told });
+        }
+    }
+
+    /// [Lists](ferry_wire::table::RoutingTable::handed_over) the addresses of the pool that these changes are about to give away.
+    pub(super) fn list_hand_overs(&mut self, changes: &Changes) {
+        let Config { tenants, public, .. } = self.config();
+        let mut given = BTreeSet::<Ipv4Addr>::new();
+        for (name, tenant) in changes.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))) {
+            let was = tenants.get(name).map(|it| &it.tenant).filter(|it| it.vni == tenant.vni);
+            let kept = BTreeSet::from_iter(was.iter().flat_map(|it| &it.public));
+            given.extend(tenant.public.iter().filter(|it| !kept.contains(it)));
+        }
+        let given = Vec::from_iter(public.iter().map(|it| it.address).filter(|it| given.contains(it)));
+        if !given.is_empty() && self.table.format >= FORMAT_9 {
+            self.change(Change::AddressesHandedOver(given));
         }
     }
 
