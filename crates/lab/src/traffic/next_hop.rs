@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use ferry_wire::Time;
-use ferry_wire::edge::{self, BUNDLE_HEADER};
+use ferry_wire::edge::{self, BUNDLE_HEADER, PADDED_BUNDLE_HEADER};
 use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::{Protocol, build, icmp, ipv4};
 use rand::prelude::*;
@@ -77,8 +77,9 @@ impl Paths {
 }
 
 /// If the datagram is a sound echo request for this host's own address: who asked, and the reply. That is
-/// in the same format and VNI, and goes to a switch like all that a next hop sends.
-pub fn echo_reply(host: IpAddr, datagram: &[u8]) -> Option<(Ipv4Addr, Vec<u8>)> {
+/// in the same format and VNI, and goes to a switch like all that a next hop sends. Its version tells
+/// the worker whether this next hop `reads_padding`.
+pub fn echo_reply(host: IpAddr, datagram: &[u8], reads_padding: bool) -> Option<(Ipv4Addr, Vec<u8>)> {
     let (vni, request) = edge::packets(datagram).next()?.ok()?;
     let (ip, options, message) = ipv4::split(request).ok()?;
     if ip.protocol != Protocol::Icmp as u8 || ip.destination() != host {
@@ -94,8 +95,8 @@ pub fn echo_reply(host: IpAddr, datagram: &[u8]) -> Option<(Ipv4Addr, Vec<u8>)> 
     let mut echo = icmp::Header { kind: icmp::ECHO_REPLY, checksum, ..*echo };
     echo.checksum = (Sum::of(echo.as_bytes()) + Sum::of(data)).checksum();
     let (packet, mut reply) = ([header.as_bytes(), options, echo.as_bytes(), data].concat(), Vec::new());
-    if datagram.starts_with(&BUNDLE_HEADER) {
-        reply.extend(BUNDLE_HEADER);
+    if edge::is_bundle(datagram) {
+        reply.extend(if reads_padding { PADDED_BUNDLE_HEADER } else { BUNDLE_HEADER });
         edge::write_bundled(&mut reply, vni, &packet);
     } else {
         edge::write_vxlan(&mut reply, vni, MAC, &packet);

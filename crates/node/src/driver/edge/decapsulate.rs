@@ -69,11 +69,12 @@ fn rewrite(
 
 /// What is no bundle passes as it is, and so does the end of one that is cut short.
 fn mark_bundle(datagram: &[u8], outer: Ecn, deliver: &mut dyn FnMut(&[u8])) -> u64 {
-    let Some(mut rest) = datagram.strip_prefix(&BUNDLE_HEADER) else {
+    if !edge::is_bundle(datagram) {
         deliver(datagram);
         return 0;
-    };
-    let (mut bundle, mut dropped) = (BUNDLE_HEADER.to_vec(), 0);
+    }
+    let (header, mut rest) = datagram.split_at(BUNDLE_HEADER.len());
+    let (mut bundle, mut dropped) = (header.to_vec(), 0);
     for (vni, packet) in edge::packets(datagram).flatten() {
         let start = bundle.len();
         edge::write_bundled(&mut bundle, vni, packet);
