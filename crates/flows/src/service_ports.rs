@@ -15,10 +15,12 @@ const MOST_DISPLACEMENTS: usize = 100;
 
 #[derive(Clone, Debug, Default)]
 pub struct ServicePorts {
-    /// Their number is a power of two, or none if no port is listed. An empty one is 0.
+    /// Their number is a power of two, or none if no port needs one. An empty one is 0.
     places: Vec<u128>,
     /// The same ports, and those of IPv6.
     roles: HashMap<(Network, Protocol, SocketAddr), PortRole>,
+    /// Whether any has another role than [`PortRole::Listed`].
+    has_former_ports: bool,
     /// Whether any port was left out, and is not yet quiet.
     pub may_drain_udp: bool,
 }
@@ -36,14 +38,17 @@ impl ServicePorts {
                     .or_insert(role);
             }
         }
+        table.has_former_ports = table.roles.values().any(|&role| role != PortRole::Listed);
         table.may_drain_udp = table
             .roles
             .iter()
             .any(|(port, &role)| port.1 == Protocol::Udp && port.2.is_ipv4() && role == PortRole::LeftOut);
         let mut keys =
             Vec::from_iter(table.roles.keys().filter_map(|&(network, protocol, port)| match port {
-                SocketAddr::V4(port) => Some(key(network, protocol, port)),
-                SocketAddr::V6(_) => None,
+                SocketAddr::V4(port) if !is_always_a_service(network, port.port()) => {
+                    Some(key(network, protocol, port))
+                }
+                _ => None,
             }));
         keys.sort_unstable();
         let mut size = (keys.len() * 5 / 2).next_power_of_two();
@@ -73,8 +78,10 @@ impl ServicePorts {
     }
 
     /// Of a source that it contains.
+    #[inline]
     pub fn role(&self, network: Network, protocol: Protocol, source: SocketAddrV4) -> PortRole {
-        self.roles.get(&(network, protocol, source.into())).copied().unwrap_or(PortRole::Listed)
+        let role = self.has_former_ports.then(|| self.roles.get(&(network, protocol, source.into())));
+        role.flatten().copied().unwrap_or(PortRole::Listed)
     }
 
     fn insert(&mut self, mut key: u128) -> bool {

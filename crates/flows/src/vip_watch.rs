@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
 
 use ferry_wire::SlotId;
 use ferry_wire::config::{BackendId, FIRST_PORT, VipId, VipNews};
@@ -22,7 +23,7 @@ pub struct VipCounts {
     /// For the answers to each VIP's refusals. Those that are full again are dropped.
     pub(crate) answers: HashMap<SocketAddr, TokenBucket>,
     /// These are since they were last taken.
-    opened: HashMap<BackendId, u64>,
+    opened: Opened,
     refused: BTreeMap<VipId, u64>,
     /// For [`VipNews::Draining`]. Whoever reports them empties it.
     pub draining: BTreeSet<SocketAddr>,
@@ -39,18 +40,44 @@ pub(crate) struct VipRoom {
     pub turns: VecDeque<VipId>,
 }
 
+/// How many connections each backend has been given.
+#[derive(Clone, Debug, Default)]
+struct Opened {
+    /// One for each of `backends`, which are those of the latest policy to open any.
+    counts: Vec<u64>,
+    backends: Arc<[BackendId]>,
+    /// Under earlier policies.
+    earlier: BTreeMap<BackendId, u64>,
+}
+
+impl Opened {
+    fn move_to_earlier(&mut self) {
+        for (count, &backend) in self.counts.iter_mut().zip(&*self.backends).filter(|(count, _)| **count > 0)
+        {
+            *self.earlier.entry(backend).or_default() += take(count);
+        }
+    }
+}
+
 impl VipCounts {
     /// None if there is nothing to report.
     pub fn take(&mut self) -> Option<VipNews> {
-        let (opened, refused) = (BTreeMap::from_iter(self.opened.drain()), take(&mut self.refused));
+        self.opened.move_to_earlier();
+        let (opened, refused) = (take(&mut self.opened.earlier), take(&mut self.refused));
         (!opened.is_empty() || !refused.is_empty())
             .then(|| VipNews::Counted { opened: Vec::from_iter(opened), refused: Vec::from_iter(refused) })
     }
 }
 
 impl Context {
-    pub(crate) fn count_balanced(&mut self, backend: BackendId) {
-        *self.vip_counts.opened.entry(backend).or_default() += 1;
+    /// For the backend with this [number](crate::balance::Candidate::number).
+    pub(crate) fn count_balanced(&mut self, number: u32) {
+        let (opened, backends) = (&mut self.vip_counts.opened, &self.policy.vips.backends);
+        if !Arc::ptr_eq(&opened.backends, backends) {
+            opened.move_to_earlier();
+            (opened.counts, opened.backends) = (vec![0; backends.len()], Arc::clone(backends));
+        }
+        opened.counts[number as usize] += 1;
     }
 
     /// Counts a packet against its VIP if the tier is to blame, and not if it is a stray.

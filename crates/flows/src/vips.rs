@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr, SocketAddrV4};
+use std::sync::Arc;
 
 use ferry_wire::config::{Affinity, Backend, BackendId, BackendState, KeptRanks, Vip, VipId, VipProtocol};
 use ferry_wire::{Config, Network, SlotId};
@@ -18,6 +19,8 @@ use crate::timeouts::is_query_port;
 pub struct Vips {
     services: HashMap<(u128, u32), Service>,
     addresses: BTreeSet<SocketAddr>,
+    /// The candidates of all services, by their numbers.
+    pub backends: Arc<[BackendId]>,
     /// The addresses at which UDP leads to more than one tenant.
     pub shared_udp_hosts: HashSet<IpAddr>,
     /// The candidates of all IPv4 services. Every retransmission asks whether its backend is one, in the fast path.
@@ -45,13 +48,17 @@ pub struct Service {
 
 impl Vips {
     pub fn new(config: &Config, ranks: &KeptRanks, hasher: &Hasher) -> Self {
-        let services = config.vips.iter().flat_map(|vip| {
-            let kinds = vip.protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip));
-            kinds.map(move |kind| {
-                (service_key(vip.address, kind), Service::new(vip, kind, config, ranks, hasher))
-            })
-        });
-        let (services, addresses) = (services.collect(), config.vips.iter().map(|vip| vip.address).collect());
+        let (mut services, mut backends) = (HashMap::default(), Vec::new());
+        for vip in &config.vips {
+            for kind in vip.protocol.each().iter().map(|&protocol| Kind::new(protocol, Way::ToVip)) {
+                let service = Service::new(vip, kind, config, ranks, hasher, backends.len() as u32);
+                backends.extend(
+                    service.candidates.iter().map(|it| BackendId { vip: service.id, address: it.address }),
+                );
+                services.insert(service_key(vip.address, kind), service);
+            }
+        }
+        let addresses = config.vips.iter().map(|vip| vip.address).collect();
         let mut udp_vips = HashMap::default();
         for vip in config.vips.iter().filter(|vip| vip.protocol != VipProtocol::Tcp) {
             for backend in vip.backends.iter().filter(|it| it.state != BackendState::Gone) {
@@ -64,6 +71,7 @@ impl Vips {
             ipv4_candidates: ipv4_candidates(&services),
             services,
             addresses,
+            backends: backends.into(),
             shared_udp_hosts,
             udp_vips,
             query_ports,
@@ -180,7 +188,14 @@ fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, N
 }
 
 impl Service {
-    fn new(vip: &Vip, kind: Kind, config: &Config, ranks: &KeptRanks, hasher: &Hasher) -> Self {
+    fn new(
+        vip: &Vip,
+        kind: Kind,
+        config: &Config,
+        ranks: &KeptRanks,
+        hasher: &Hasher,
+        first_number: u32,
+    ) -> Self {
         let ranks = (vip.affinity == Affinity::ClientIp).then(|| ranks.of(vip));
         let name = |backend: &Backend| match &ranks {
             None => backend.address,
@@ -194,7 +209,13 @@ impl Service {
             kind,
             network: tenant.flatten().map_or(Network::BACKENDS, Network::from),
             candidates: serving
-                .map(|it| Candidate { address: it.address, name: hasher.end(name(it)), weight: it.weight })
+                .zip(first_number..)
+                .map(|(it, number)| Candidate {
+                    address: it.address,
+                    name: hasher.end(name(it)),
+                    weight: it.weight,
+                    number,
+                })
                 .collect(),
             down: Vec::new(),
             affinity: vip.affinity,

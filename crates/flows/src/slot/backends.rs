@@ -8,12 +8,13 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::SlotId;
-use ferry_wire::config::{Affinity, BackendId, FIRST_PORT};
+use ferry_wire::config::{Affinity, FIRST_PORT};
 use ferry_wire::packet::{Protocol, icmp};
 
 use super::Slot;
 use super::quarantine::service_port;
 use crate::aliases::Aliases;
+use crate::balance::Candidate;
 use crate::clock::Deadline;
 use crate::context::Stage;
 use crate::hash::scale;
@@ -68,7 +69,7 @@ impl Slot {
         let (vip, network, hasher) = (service.id, service.network, cx.policy.hasher);
         let to = |backend| Flow::new(key.kind, key.tuple, backend).within(network);
         let best_of = |usable: &dyn Fn(SocketAddr) -> bool| {
-            balance::choose(&service.candidates, service.hashed_part(connection), &hasher, usable)
+            balance::choose(&service.candidates, service.hashed_part(connection), &hasher, usable).copied()
         };
         let heard_ns = self.heard_before_ns(key.class(), now_ns, cx);
         let is_trusted = |backend| {
@@ -78,7 +79,7 @@ impl Slot {
         let best = |usable: &dyn Fn(SocketAddr) -> bool| match service.affinity {
             Affinity::None => best_of(&|backend| usable(backend) && is_trusted(backend)),
             Affinity::ClientIp => {
-                best_of(&|_| true).filter(|&backend| usable(backend) && is_trusted(backend))
+                best_of(&|_| true).filter(|it| usable(it.address) && is_trusted(it.address))
             }
         };
         let is_free = |backend, query_id, gives_way: fn(&Record) -> bool| {
@@ -97,7 +98,8 @@ impl Slot {
                 .inspect(|_| opening.set_queries(queries.on_reused_port()))
         });
         let why_none = || if best_of(&|_| true).is_some() { Discard::Quarantine } else { Discard::NoBackend };
-        let backend = unchanged.or_else(|| best(&|_| true)).ok_or_else(why_none)?;
+        let Candidate { address: backend, number, .. } =
+            unchanged.or_else(|| best(&|_| true)).ok_or_else(why_none)?;
         let mut flow = to(self.ports.aliases.pin(backend, &hasher));
         if unchanged.is_none() {
             // A lost flow's client must not go on with its backend under another port.
@@ -107,7 +109,7 @@ impl Slot {
                 .flatten()
                 .ok_or(Discard::BackendClash)?;
         }
-        cx.count_balanced(BackendId { vip, address: backend });
+        cx.count_balanced(number);
         Ok(flow)
     }
 

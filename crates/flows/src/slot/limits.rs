@@ -170,8 +170,8 @@ impl Slot {
     /// How many flows these slots have of one protocol at the largest VIP that has no `max_flows`. A few slots tell which that is.
     pub fn flows_of_largest_vip<'a>(slots: impl Iterator<Item = &'a Self> + Clone, policy: &Policy) -> u64 {
         let counts = slots.clone().flat_map(|slot| {
-            let real = |&((vip, kind), held)| ((slot.aliases().real(vip), kind), held);
-            slot.table.live_at_vips().iter().map(real)
+            let real = |((vip, kind), held)| ((slot.aliases().real(vip), kind), held);
+            slot.table.live_at_vips().map(real)
         });
         let mut sample = BTreeMap::<VipId, u32>::new();
         for ((vip, kind), held) in counts.take(SAMPLED_COUNTS) {

@@ -74,13 +74,18 @@ impl VipWatch {
     /// Takes a packet if it answers a health check. It has `waited` for at least so long in the tier.
     #[inline]
     pub fn takes(&mut self, now: Time, waited: Duration, from: Network, packet: &[u8]) -> bool {
-        if self.running.is_empty() {
+        if !self.is_checking() {
             return false;
         }
         if waited > self.longest_fair_wait {
             self.backlog_seen_at = now;
         }
         self.handle_answer(from, packet).is_some()
+    }
+
+    /// Whether any packet may be the answer to a health check.
+    pub fn is_checking(&self) -> bool {
+        !self.running.is_empty()
     }
 
     fn handle_answer(&mut self, from: Network, packet: &[u8]) -> Option<()> {
