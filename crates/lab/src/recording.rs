@@ -88,8 +88,8 @@ pub struct Trace {
     pub flows_in_memory: Vec<(Time, WorkerId, u64)>,
     /// In order for each worker. Stretches in which it did little, and nothing for a move, are missing.
     pub busy: Vec<(WorkerId, Busy)>,
-    /// Processor time that went on polling, and when the runner heard of it.
-    pub polling: Vec<(Time, Process, Duration)>,
+    /// Processor time that went on polling, and when the runner heard of it. The scheduler's is of no node's process.
+    pub polling: Vec<(Time, Option<Process>, Duration)>,
 }
 
 pub type Counters = Vec<(String, Option<String>, u64)>;

@@ -18,6 +18,7 @@ mod metrics;
 pub mod nat_log;
 mod privileges;
 pub mod program;
+pub mod scheduler;
 pub mod seal;
 pub mod streams;
 pub mod switch;

@@ -60,7 +60,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let file = args.report.as_ref().map(create).transpose().map_err(BadInput)?;
     let interrupted = input::catch_signals()?;
     let (forget_state, start_at) = (args.forget_state, args.start_at.map(Into::into));
-    let placement = if args.no_pinning || hosts.is_some() { None } else { Placement::begin()? };
+    let placement = if args.no_pinning || hosts.is_some() { None } else { Placement::begin(&scenario.tier)? };
     let cores = placement.as_ref().map(|placement| placement.cores.to_string());
     let options = Options {
         forget_state,

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{BufReader, Write};
 use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ use super::Notice;
 use crate::check::Span;
 use crate::history::{Commit, History};
 use crate::hooks::protocol::{Busy, Faults, ToProcess, ToRunner, frame, read_frame};
-use crate::placement::{Load, Placement};
+use crate::placement::{Load, Placement, REPORT_EVERY};
 use crate::recording::{Counters, Trace};
 
 /// How long a node may take to answer. Another may be standing in a trap meanwhile.
@@ -73,6 +73,10 @@ impl Hub {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
         let shared =
             Arc::new(Shared { state: Mutex::default(), answered: Condvar::new(), notify, placement });
+        if shared.placement.as_ref().is_some_and(|placement| placement.scheduler().is_some()) {
+            let shared = Arc::downgrade(&shared);
+            thread::Builder::new().name("polling".into()).spawn(move || Shared::follow_scheduler(&shared))?;
+        }
         let (accepting, serving) = (listener.try_clone()?, shared.clone());
         thread::Builder::new().name("hub".into()).spawn(move || {
             for (number, stream) in accepting.incoming().map_while(Result::ok).enumerate() {
@@ -213,6 +217,18 @@ impl Drop for Hub {
 }
 
 impl Shared {
+    /// Notes what it spends on polling, for as long as the hub lasts.
+    fn follow_scheduler(shared: &Weak<Self>) -> Option<()> {
+        let mut before = Duration::ZERO;
+        loop {
+            thread::sleep(REPORT_EVERY);
+            let shared = shared.upgrade()?;
+            let polled = shared.placement.as_ref()?.scheduler()?.0.polled();
+            let more = polled - std::mem::replace(&mut before, polled);
+            shared.state.lock().trace.polling.push((ferry_node::sys::now(), None, more));
+        }
+    }
+
     fn wait_while(&self, timeout: Duration, owes: impl Fn(Process, &Line) -> bool) {
         let owed = |state: &mut State| state.lines.iter().any(|(&process, line)| owes(process, line));
         self.answered.wait_while_for(&mut self.state.lock(), owed, timeout);
@@ -232,7 +248,7 @@ impl Shared {
                 (ToRunner::Load(load @ Load { thread, at, polled, .. }), Some(placement)) => {
                     placement.note(load);
                     let more = polled - threads.insert(thread, polled).unwrap_or_default();
-                    self.state.lock().trace.polling.push((at, process, more));
+                    self.state.lock().trace.polling.push((at, Some(process), more));
                 }
                 (frame, _) => self.handle(process, number, frame),
             }

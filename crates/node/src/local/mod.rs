@@ -58,6 +58,8 @@ pub struct Options {
     pub node_flags: Vec<(&'static str, OsString)>,
     /// For the packet threads of the switches and instances.
     pub cores: Option<Cores>,
+    /// The name of a scheduler for them, in place of that.
+    pub scheduler: Option<String>,
     /// The switches and instances that use UDP even with their neighbours.
     pub keep_to_udp: fn(Process) -> bool,
     /// Whether the log is reached through [`Layout::relays`], which the caller then serves.
@@ -80,6 +82,7 @@ impl Options {
             detached: false,
             node_flags: Vec::new(),
             cores: None,
+            scheduler: None,
             keep_to_udp: |_| false,
             log_relays: false,
             stock_etcd: None,
@@ -330,6 +333,8 @@ impl Tier {
         let output = folder::append_to(&self.folder.output(process))?;
         let mut command = Command::new(&*self.program.lock());
         command.args(self.arguments(process)).process_group(0);
+        // A node of an older release would refuse the flag.
+        command.envs(self.options.scheduler.iter().map(|name| ("FERRY_SCHEDULER", name)));
         command.stdin(OwnedFd::from(self.claim.try_clone()?)).stdout(output.try_clone()?).stderr(output);
         if self.options.detached {
             command.env_remove(process::PARENT_VARIABLE);

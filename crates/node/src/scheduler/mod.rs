@@ -1,0 +1,185 @@
+//! Shares some cores among many packet threads, on a host that has several of those for each core.
+//!
+//! The kernel does that badly. On a busy host it leaves a waking thread behind others though another core is idle, and it evens
+//! the cores out only every few tens of milliseconds. So each packet thread tells the scheduler when its next turn is due, and
+//! the scheduler moves a thread that is overdue to a core that has time. It also sees how much time the cores have to spare,
+//! and from that chooses the host's [tick](ferry_protocol::Machine::handle_host_tick).
+//!
+//! | file | job |
+//! | --- | --- |
+//! | `client` | a packet thread's side |
+//! | `page` | the memory that one thread shares with the scheduler |
+//! | `queues` | which thread waits for which core, and which of them to move |
+//! | `registry` | the threads that have joined |
+//! | `tick` | the choice of the tick |
+//!
+//! No packet depends on it. A thread whose scheduler has gone is left to the kernel, until another starts under that name.
+
+mod client;
+mod page;
+mod queues;
+mod registry;
+mod tick;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::mpsc::{self, Receiver};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use ferry_wire::Time;
+use nix::sys::socket::{getsockopt, sockopt};
+use nix::unistd::Pid;
+use socket2::{Domain, SockAddr, Socket, Type};
+use tracing::info;
+
+pub use self::client::Client;
+use self::page::{Page, Turn};
+use self::registry::Registry;
+use crate::cores::{Cores, THIS_THREAD};
+use crate::{BadInput, sys};
+
+const BACKLOG: i32 = 4096;
+/// An idle core looks for an overdue thread this often. In between it leaves its other hardware thread nearly all of the core.
+const LOOK_EVERY: Duration = Duration::from_micros(30);
+/// While no thread has traffic, the scheduler sleeps for this long at a time.
+const REST: Duration = Duration::from_millis(20);
+/// A thread that has been moved is left alone for this long.
+const SETTLES_IN: Duration = Duration::from_micros(500);
+/// A thread whose turn is further off has no traffic. One that is later than this has been stopped, and waits for no core.
+const HORIZON: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// The cores to share out
+    #[arg(long, env = "FERRY_CORES", value_name = "LIST")]
+    pub cores: Cores,
+    /// What this host's switches and instances give as --scheduler
+    #[arg(long, env = "FERRY_SCHEDULER", default_value = "default")]
+    pub name: String,
+}
+
+/// Runs until the process is ended.
+pub fn run(options: &Options) -> Result<()> {
+    let _scheduler = Scheduler::start(options).map_err(BadInput)?;
+    info!(cores = %options.cores, name = options.name, "scheduling");
+    loop {
+        thread::park();
+    }
+}
+
+/// Its threads end soon after it is dropped.
+pub struct Scheduler(Arc<Common>);
+
+struct Common {
+    cores: Cores,
+    /// For each of those, the processor time that it has spent looking for work.
+    polled_ns: Vec<AtomicU64>,
+    is_stopped: AtomicBool,
+}
+
+/// A packet thread, as the scheduler knows it.
+struct Member {
+    thread: Pid,
+    page: Page,
+    /// A [`Turn`]: where the scheduler last put it, and until when it is left alone. Its page shows that only once it has run.
+    placed: AtomicU64,
+}
+
+type Members = Arc<[Arc<Member>]>;
+
+impl Scheduler {
+    pub fn start(options: &Options) -> Result<Self> {
+        let Options { cores, name } = options;
+        sys::descriptors::raise_limit();
+        let listener = Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
+        listener.bind(&address(name)?).with_context(|| format!("--name: is `{name}` running already?"))?;
+        listener.listen(BACKLOG)?;
+        let polled_ns = cores.list().iter().map(|_| 0.into()).collect();
+        let scheduler = Self(Arc::new(Common { cores: cores.clone(), polled_ns, is_stopped: false.into() }));
+        let mut pollers = Vec::new();
+        for position in 0..cores.list().len() {
+            let ((sender, lists), (started, has_started)) = (mpsc::channel(), mpsc::channel());
+            let common = scheduler.0.clone();
+            thread::Builder::new().name(format!("idle-{position}")).spawn(move || {
+                started.send(common.cores.deal(position).confine(THIS_THREAD)).ok();
+                common.poll_when_idle(position, &lists);
+            })?;
+            has_started.recv()?.context("--cores")?;
+            pollers.push(sender);
+        }
+        let registry = Registry::new(scheduler.0.clone(), listener, pollers)?;
+        thread::Builder::new().name("scheduler".into()).spawn(|| registry.run())?;
+        Ok(scheduler)
+    }
+
+    /// All the processor time that has gone on looking for work. Nothing else wanted it.
+    pub fn polled(&self) -> Duration {
+        self.0.polled()
+    }
+}
+
+impl Drop for Scheduler {
+    fn drop(&mut self) {
+        self.0.is_stopped.store(true, Relaxed);
+    }
+}
+
+impl Common {
+    fn polled(&self) -> Duration {
+        Duration::from_nanos(self.polled_ns.iter().map(|it| it.load(Relaxed)).sum())
+    }
+
+    /// Runs only when its core has nothing else to do, so it shares no lock with any other thread.
+    fn poll_when_idle(&self, position: usize, lists: &Receiver<Members>) {
+        sys::run_only_when_idle();
+        let (core, mut members) = (self.cores.list()[position], Members::default());
+        while !self.is_stopped.load(Relaxed) {
+            members = lists.try_iter().last().unwrap_or(members);
+            let now = sys::now();
+            match queues::overdue_elsewhere(members.iter().map(|member| member.turn(now)), core, now) {
+                queues::Look::Overdue(index, turn) => members[index].move_to(core, turn, now),
+                queues::Look::Nothing => {
+                    while sys::now() < now + LOOK_EVERY {
+                        (0..64).for_each(|_| std::hint::spin_loop());
+                    }
+                }
+                queues::Look::NoTraffic => thread::sleep(REST),
+            }
+            self.polled_ns[position].store(sys::cpu_time().as_nanos() as u64, Relaxed);
+            thread::yield_now();
+        }
+    }
+}
+
+impl Member {
+    fn turn(&self, now: Time) -> Turn {
+        let said = self.page.turn();
+        let counts = now - said.due() < HORIZON && said.due() - now < HORIZON;
+        if counts { said.max(Turn::from_word(self.placed.load(Relaxed))) } else { Turn::NONE }
+    }
+
+    /// Does nothing if its turn is no longer the one `seen`.
+    fn move_to(&self, core: usize, seen: Turn, now: Time) {
+        let (before, placed) = (self.placed.load(Relaxed), Turn::new(now + SETTLES_IN, core).word());
+        if self.turn(now) == seen && self.placed.compare_exchange(before, placed, Relaxed, Relaxed).is_ok() {
+            Cores::one(core).confine(self.thread).ok();
+        }
+    }
+}
+
+fn check_user(socket: &Socket) -> io::Result<()> {
+    let is_ours = getsockopt(socket, sockopt::PeerCredentials)?.uid() == nix::unistd::geteuid().as_raw();
+    if is_ours { Ok(()) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+}
+
+/// The name is abstract, so it belongs to the network namespace, and vanishes with the process.
+fn address(name: &str) -> io::Result<SockAddr> {
+    SockAddr::unix(format!("\0ferry-scheduler/{}/{name}", page::LAYOUT))
+}
+
+#[cfg(test)]
+mod tests;
