@@ -30,9 +30,14 @@ fn malformed(why: impl ToString) -> DecodeError {
 /// Encodes a message or a log entry, with tagged fields.
 pub fn encode<T: Serialize>(value: &T) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(256);
-    bytes.push(ENCODING);
-    rmp_serde::encode::write_named(&mut bytes, value).expect("our own types always serialize");
+    append(value, &mut bytes);
     bytes
+}
+
+/// The same, at the end of `out`.
+pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
+    out.push(ENCODING);
+    rmp_serde::encode::write_named(out, value).expect("our own types always serialize");
 }
 
 /// The inverse of [`encode`]. It refuses bytes that follow the value.

@@ -19,9 +19,50 @@ pub struct Deframer {
     taken: usize,
 }
 
+/// A buffer that a node's connections use in turn. A move's parts need blocks so large that the allocator would map each
+/// afresh, and the kernel fault it in.
+pub(super) struct SpareRoom {
+    bytes: Vec<u8>,
+    most_bytes: usize,
+}
+
+impl SpareRoom {
+    pub fn new(node: NodeId) -> Self {
+        Self {
+            bytes: Vec::new(),
+            most_bytes: if let NodeId::Worker(_) = node { 512 << 10 } else { 16 << 10 },
+        }
+    }
+
+    pub fn take(&mut self) -> Vec<u8> {
+        std::mem::take(&mut self.bytes)
+    }
+
+    /// Keeps the larger of the two, unless that is too large.
+    pub fn give(&mut self, mut bytes: Vec<u8>) {
+        if (self.bytes.capacity()..=self.most_bytes).contains(&bytes.capacity()) {
+            bytes.clear();
+            self.bytes = bytes;
+        }
+    }
+}
+
 impl Deframer {
-    /// Makes room for all of one read. Grown by doubling, the room for a move's parts would be a block that the
-    /// allocator maps afresh, and the kernel faults in, every time.
+    /// Before a read.
+    pub(super) fn borrow_room(&mut self, spare: &mut SpareRoom) {
+        if self.bytes.is_empty() {
+            self.bytes = spare.take();
+        }
+    }
+
+    /// After its frames have been taken. Most connections are idle most of the time, and should keep no room.
+    pub(super) fn return_room(&mut self, spare: &mut SpareRoom) {
+        if self.taken == self.bytes.len() {
+            spare.give(std::mem::take(self).bytes);
+        }
+    }
+
+    /// Makes room for all of one read. Grown by doubling, the room for a move's parts would be too large to keep.
     pub fn reserve(&mut self, bytes: usize) {
         self.bytes.drain(..std::mem::take(&mut self.taken));
         self.bytes.reserve_exact(bytes);
@@ -34,10 +75,6 @@ impl Deframer {
 
     /// The next frame, if all of it has come.
     pub fn next_frame(&mut self) -> Result<Option<&[u8]>, Failure> {
-        if self.taken == self.bytes.len() {
-            // Most connections are idle most of the time, and should not keep their largest message's room.
-            *self = Self::default();
-        }
         let Some((&length, rest)) = self.bytes[self.taken..].split_first_chunk() else { return Ok(None) };
         let length = u32::from_le_bytes(length) as usize;
         if length > MAX_FRAME_BYTES {
@@ -115,6 +152,27 @@ mod tests {
             }
             assert_eq!(frames, [&b"one"[..], b"", b"three"]);
         }
+    }
+
+    #[test]
+    fn connections_share_their_room_and_none_keeps_that_of_a_large_message() {
+        let (mut spare, mut deframers) =
+            (SpareRoom::new(NodeId::Worker(WorkerId(0))), [(); 2].map(|()| Deframer::default()));
+        let mut read = |connection: usize, bytes: &[u8]| {
+            let deframer = &mut deframers[connection];
+            deframer.borrow_room(&mut spare);
+            deframer.reserve(bytes.len());
+            deframer.extend(bytes);
+            let frame = deframer.next_frame().unwrap().map(<[u8]>::len);
+            deframer.return_room(&mut spare);
+            (frame, deframer.bytes.capacity(), spare.bytes.capacity())
+        };
+        let frame = |length: u32| [&length.to_le_bytes()[..], &vec![7; length as usize]].concat();
+        assert_eq!(read(0, &frame(996)), (Some(996), 0, 1000));
+        assert_eq!(read(1, &frame(96)[..50]), (None, 1000, 0));
+        assert_eq!(read(0, &frame(6)), (Some(6), 0, 10));
+        assert_eq!(read(1, &frame(96)[50..]), (Some(96), 0, 1000));
+        assert_eq!(read(0, &frame(1 << 20)), (Some(1 << 20), 0, 0));
     }
 
     #[test]

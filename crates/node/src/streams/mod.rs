@@ -33,7 +33,7 @@ use tracing::debug;
 
 use self::connection::Connection;
 pub use self::failure::Failure;
-use self::frame::{Hello, MAX_FRAME_BYTES};
+use self::frame::{Hello, MAX_FRAME_BYTES, SpareRoom};
 use self::handshakes::{Dial, Handshakes, Outcome};
 use self::link::{Dialing, Link, Name, Open, Origin};
 pub use self::older_builds::OlderBuilds;
@@ -62,6 +62,7 @@ pub(crate) struct Streams {
     links: HashMap<NodeId, Link>,
     ready: VecDeque<Name>,
     scratch: Vec<u8>,
+    spare: SpareRoom,
     sent: u64,
     received: u64,
     tally: Tally,
@@ -79,6 +80,7 @@ impl Streams {
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let mut streams = Self {
             me: me.node,
+            spare: SpareRoom::new(me.node),
             coordinators: coordinators.context("--coordinators")?,
             rekeying: Rekeying::new(me.node, keys.clone()),
             handshakes: Handshakes::start(me, keys, listener, waker.clone())?,
@@ -139,17 +141,20 @@ impl Streams {
         path_mtu: impl Fn(NodeId) -> u16,
     ) {
         let mut messages = messages.peekable();
+        let mut frame = self.spare.take();
         while let Some((peer, address, message)) = messages.next() {
-            let frame = ferry_wire::encode(&message);
+            frame.clear();
+            ferry_wire::encoding::append(&message, &mut frame);
             let last = messages.peek().is_none_or(|next| (next.0, next.1) != (peer, address));
             if let (NodeId::Worker(_), NodeId::Worker(_)) = (self.me, peer) {
                 self.links.entry(peer).or_default().mtu = Some(path_mtu(peer));
             }
             match self.links.get_mut(&peer).and_then(|link| link.route(address)) {
                 Some(origin) => self.write(Name { peer, origin }, &frame, last),
-                None => self.queue_for_dial(peer, address, frame),
+                None => self.queue_for_dial(peer, address, frame.clone()),
             }
         }
+        self.spare.give(frame);
     }
 
     pub fn counters(&self, counters: &mut Vec<Counter>) {
@@ -182,6 +187,7 @@ impl Streams {
     fn serve(&mut self, name: Name, deliver: &mut impl FnMut(NodeId, Message)) -> Result<(), Failure> {
         let Some(link) = self.links.get_mut(&name.peer) else { return Ok(()) };
         let Some(open) = link.open(name.origin) else { return Ok(()) };
+        open.connection.frames.borrow_room(&mut self.spare);
         let (read, received_before) = (open.connection.read(&mut self.scratch), self.received);
         while let Some(frame) = open.connection.frames.next_frame()? {
             let taken = match frame {
@@ -193,6 +199,7 @@ impl Streams {
             };
             taken.unwrap_or_else(|failure| self.tally.add("messages_rejected_total", failure));
         }
+        open.connection.frames.return_room(&mut self.spare);
         let length = read?;
         open.connection.flush()?;
         // A short read has emptied the socket, so the next bytes will bring an event.
