@@ -22,6 +22,8 @@ use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
 use crate::record::{Flow, Record};
 
+const PREFETCHED_RECORDS: usize = 32;
+
 /// A patch is this header and then four lists: the flows that were removed, the records, the hold-downs and the streams.
 /// After them come the three addresses of each IPv6 record, whose aliases stay the same in the copy.
 /// The lists name flows and never places, so the two tables need not be laid out alike.
@@ -159,12 +161,20 @@ impl Slot {
             }
         }
         let mut addresses = &addresses[..];
-        for record in read::<Record>(&records) {
-            let record = record?;
-            if record.flow.all_ends().into_iter().any(is_alias) {
-                self.import_ipv6_record(record, &mut addresses, policy)?;
-            } else {
-                self.import_record(record, policy)?;
+        // The records of a slot's first pass go to memory that has just been made ready. Later ones change cold records.
+        let may_change_some =
+            self.table.counts().records.saturating_add(header.lengths[1]) > header.whole_records;
+        for batch in records.chunks(PREFETCHED_RECORDS * size_of::<Record>()) {
+            if may_change_some {
+                self.prefetch_earlier_copies(batch, policy);
+            }
+            for record in read::<Record>(batch) {
+                let record = record?;
+                if record.flow.all_ends().into_iter().any(is_alias) {
+                    self.import_ipv6_record(record, &mut addresses, policy)?;
+                } else {
+                    self.import_record(record, policy)?;
+                }
             }
         }
         if !addresses.is_empty() {
@@ -172,6 +182,16 @@ impl Slot {
         }
         read(&hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))?;
         read(&streams).try_for_each(|entry| entry.map(|entry| self.ports.streams.import(*entry)))
+    }
+
+    fn prefetch_earlier_copies(&self, batch: &[u8], policy: &Policy) {
+        let mut hashes = [0; PREFETCHED_RECORDS];
+        for (hash, record) in hashes.iter_mut().zip(read::<Record>(batch).flatten()) {
+            *hash = policy.hasher.key(&record.flow.client_key());
+        }
+        let hashes = &hashes[..batch.len() / size_of::<Record>()];
+        hashes.iter().for_each(|&hash| self.table.prefetch_index(hash));
+        hashes.iter().for_each(|&hash| self.table.prefetch_record(self.table.guess(hash)[0]));
     }
 
     /// Takes the record's addresses from the front of `addresses`.
