@@ -7,7 +7,7 @@ use ferry_wire::message::{Cursor, Patch, Transfer};
 use ferry_wire::table::Placement;
 use ferry_wire::{SlotId, SwitchId, Time};
 
-use super::pre_copy::{PART_RECORDS, WINDOW_PARTS};
+use super::pre_copy::WINDOW_PARTS;
 use super::{Party, digest};
 use crate::age::tenures;
 use crate::slots::Owned;
@@ -61,7 +61,7 @@ impl Export {
 
     /// The next part of a pass that has come to `slots[next]`, and whether it is full.
     pub fn part(&mut self, party: &mut Party, slots: &[SlotId], next: &mut usize) -> (Transfer, bool) {
-        let (mut patches, mut budget) = (Vec::new(), PART_RECORDS);
+        let (mut patches, mut budget) = (Vec::new(), party.portions.part_records);
         while budget > 0
             && let Some(&slot) = slots.get(*next)
             && let Some(owned) = party.slots.get_mut(slot)

@@ -11,12 +11,9 @@ use ferry_wire::table::Placement;
 use super::Party;
 use super::barrier::{Barrier, Verdict};
 use super::export::Export;
-use super::pre_copy::PART_RECORDS;
 use super::retries::{self, Retries};
 use super::stragglers::Stragglers;
 
-/// With more changes than this, a granted move sends them ahead, so as not to have them in its pause.
-const FINAL_COPY_RECORDS: usize = 96;
 /// Slots that change as fast as they are copied are held all the same after this many more passes,
 /// unless a pause has no time for their changes.
 const MAX_CATCH_UPS: u8 = 3;
@@ -262,7 +259,7 @@ impl Sending {
 
     /// How long the changes would take. Less than a part counts for nothing.
     fn export_takes(&self, party: &Party, part_takes: Duration) -> Duration {
-        part_takes * (self.changed_records(party) / PART_RECORDS) as u32
+        part_takes * (self.changed_records(party) / party.portions.part_records) as u32
     }
 
     /// When its barrier pings next need a look.
@@ -278,7 +275,7 @@ impl Sending {
     fn catch_up_or_final_copy(&mut self, party: &mut Party, part_takes: Duration) -> Result<(), End> {
         let hold_deadline = party.membership.table().config.timing.hold_deadline;
         self.left_for_hold = self.changed_records(party);
-        if self.catch_ups < MAX_CATCH_UPS && self.changed_records(party) > FINAL_COPY_RECORDS {
+        if self.catch_ups < MAX_CATCH_UPS && self.left_for_hold > party.portions.final_copy_records {
             self.catch_ups += 1;
             self.catch_up_until = self.catch_up_until.min(party.now + LONGEST_CATCH_UP);
             self.stage = Stage::PreCopying { next: 0 };
@@ -288,7 +285,7 @@ impl Sending {
         } else {
             self.hold(party);
             // Nothing leaves until the turn ends, and a long export must not shorten the wait for the barrier pings.
-            if self.changed_records(party) < PART_RECORDS {
+            if self.changed_records(party) < party.portions.part_records {
                 self.final_copy(party);
             }
         }

@@ -19,10 +19,14 @@ use crate::coordinator::state::ClusterState;
 
 /// For each switch. It is some four times what a message costs the leader, and flips share messages meanwhile.
 const GAP: Duration = Duration::from_micros(40);
+/// How long a flip may wait for others that have been granted. Its packets are forwarded meanwhile.
+const LONGEST_WAIT: Duration = Duration::from_millis(8);
 
 #[derive(Default)]
 pub struct Flips {
     unsent: Vec<Redirect>,
+    /// When the first of those was committed.
+    unsent_since: Option<Time>,
     send_at: Time,
 }
 
@@ -54,9 +58,15 @@ impl Flips {
         if self.unsent.is_empty() {
             return Time::NEVER;
         }
-        if now < self.send_at {
-            return self.send_at;
+        // The moves of one round end within milliseconds of each other, so the first waits a little for the rest.
+        let since = *self.unsent_since.get_or_insert(now);
+        let timing = cluster.timing();
+        let expects_more = timing.is_large && cluster.moves.values().any(|open| open.granted);
+        let wait = if expects_more { (GAP * timing.fan_in.into()).min(LONGEST_WAIT) } else { Duration::ZERO };
+        if now < self.send_at.max(since + wait) {
+            return self.send_at.max(since + wait);
         }
+        self.unsent_since = None;
         let routes = std::mem::take(&mut self.unsent);
         self.send_at = now;
         for (id, _) in cluster.table.switches() {
