@@ -2,7 +2,7 @@ use std::collections::BTreeSet;
 use std::thread;
 
 use ferry_wire::datagram::Demand;
-use ferry_wire::{Epoch, Network, SlotId};
+use ferry_wire::{Epoch, Network, SlotId, Time};
 use proptest::prelude::*;
 
 use super::*;
@@ -101,6 +101,31 @@ fn a_run_grows_until_it_is_published_or_reaches_a_limit() {
         }
     }
     assert_eq!(runs_taken_back(&mut writer, packet), [&[0, 1, 2][..], &[3], &[4, 5], &[6], &[7], &[8], &[9]]);
+}
+
+#[test]
+fn a_packet_of_any_length_comes_out_whole_wherever_the_ring_wraps() {
+    for length in 0..=100 {
+        let (mut writer, mut reader, _) = ends();
+        let packet =
+            |number: u32| Vec::from_iter((1..=length).map(|byte: u8| byte.wrapping_add(number as u8)));
+        // One run is always unread, so no lap ends. With the short ones between them, runs begin at every word.
+        for number in 0..400 {
+            let (long, short) = (packet(number), vec![1; number as usize % 17]);
+            let entries = [(label(number), &long[..]), (label(number), &short[..])];
+            assert!(writer.push(Time::ZERO, || entries.into_iter()));
+            writer.publish(Demand::default(), (0, 0));
+            reader.acknowledge(None);
+            assert_eq!(collect(&mut writer), Ok(vec![]));
+            let (mut expected, mut found) = (Vec::new(), Vec::new());
+            for (index, (label, packet)) in (0..).zip(entries) {
+                Label { index, ..label }.write_entry(&mut expected, packet);
+                expected.resize(expected.len() + padding(packet.len()), 0);
+            }
+            reader.look().and_then(|_| reader.next(&mut found)).unwrap();
+            assert_eq!(found, expected);
+        }
+    }
 }
 
 #[test]

@@ -62,7 +62,7 @@ impl Link {
     }
 
     /// Stores the packets for which it has just made room, each with when it arrived.
-    #[inline]
+    #[inline(never)] // Its loop needs all the registers.
     pub fn write_to_ring<'a>(
         &mut self,
         now: Time,

@@ -1,0 +1,138 @@
+//! How runs of packets lie in a ring.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use ferry_wire::Time;
+use ferry_wire::datagram::{ENTRY_BYTES, Label};
+
+use super::memory::{Copies, Memory, store_by_words};
+use super::{FIRST_RUN, Position, RUN_WORDS, WORD_BYTES, padding};
+
+const LABEL_WORDS: usize = ENTRY_BYTES / WORD_BYTES;
+/// A short packet is stored as two stretches of this many words, which may overlap, and its last word. That takes no loop,
+/// whose end could not be predicted.
+const HALF_WORDS: usize = 4;
+
+/// The runs of a ring, which wrap around its end.
+#[derive(Clone, Copy)]
+pub(super) struct Runs<'a> {
+    words: &'a [AtomicU64],
+    copies: &'static Copies,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct RunHeader {
+    /// With the padding.
+    pub bytes: u32,
+    pub packets: u16,
+    pub padding: u16,
+    pub accepted_at: Time,
+}
+
+impl RunHeader {
+    #[inline]
+    pub fn words(self) -> u64 {
+        RUN_WORDS + u64::from(self.bytes).div_ceil(WORD_BYTES as u64)
+    }
+
+    #[inline]
+    pub fn entry_bytes(self) -> usize {
+        (self.bytes as usize).saturating_sub(self.padding.into())
+    }
+}
+
+impl<'a> Runs<'a> {
+    #[inline]
+    pub fn of(packets: &'a Memory, capacity: u64) -> Self {
+        Self { words: &packets.words()[FIRST_RUN..FIRST_RUN + capacity as usize], copies: packets.copies }
+    }
+
+    #[inline]
+    fn index(self, at: Position) -> usize {
+        at.0 as usize & (self.words.len() - 1)
+    }
+
+    #[inline]
+    fn word(self, at: Position) -> &'a AtomicU64 {
+        &self.words[self.index(at)]
+    }
+
+    /// So many words from there on, which must be no more than the ring has: before its end, and after.
+    #[inline]
+    fn stretch(self, from: Position, words: usize) -> impl Iterator<Item = &'a [AtomicU64]> {
+        let (wrapped, rest) = self.words.split_at(self.index(from));
+        let first = words.min(rest.len());
+        [&rest[..first], &wrapped[..words - first]].into_iter().filter(|words| !words.is_empty())
+    }
+
+    #[inline]
+    pub fn header(self, at: Position) -> RunHeader {
+        let [sizes, time] = [0, 1].map(|word| self.word(at.after(word)).load(Ordering::Relaxed));
+        RunHeader {
+            bytes: sizes as u32,
+            packets: (sizes >> 32) as u16,
+            padding: (sizes >> 48) as u16,
+            accepted_at: Time::from_nanos(time),
+        }
+    }
+
+    #[inline]
+    pub fn write_header(self, at: Position, RunHeader { bytes, packets, padding, accepted_at }: RunHeader) {
+        let sizes = u64::from(bytes) | u64::from(packets) << 32 | u64::from(padding) << 48;
+        self.word(at).store(sizes, Ordering::Relaxed);
+        self.word(at.after(1)).store(accepted_at.as_nanos(), Ordering::Relaxed);
+    }
+
+    /// Returns where it ends.
+    #[inline(always)]
+    pub fn write_entry(self, at: Position, label: Label, packet: &[u8]) -> Position {
+        let (header, words) = (label.entry_header(packet.len()), packet.len().div_ceil(WORD_BYTES));
+        if (HALF_WORDS + 1..=2 * HALF_WORDS + 1).contains(&words)
+            && let Some(room) = self.words.get(self.index(at)..self.index(at) + LABEL_WORDS + words)
+        {
+            let ((for_label, room), whole) = (room.split_at(LABEL_WORDS), packet.as_chunks().0);
+            store_by_words(for_label, header.as_chunks().0);
+            for first in [0, words - 1 - HALF_WORDS] {
+                store_by_words(&room[first..][..HALF_WORDS], &whole[first..][..HALF_WORDS]);
+            }
+            store_by_words(&room[words - 1..], &[last_word(packet)]);
+        } else {
+            self.write_any_entry(at, header, packet);
+        }
+        at.after((LABEL_WORDS + words) as u64)
+    }
+
+    #[inline(never)]
+    fn write_any_entry(self, at: Position, header: [u8; ENTRY_BYTES], packet: &[u8]) {
+        let store = |at, bytes| self.word(at).store(u64::from_ne_bytes(bytes), Ordering::Relaxed);
+        (0..).zip(header.as_chunks().0).for_each(|(word, &bytes)| store(at.after(word), bytes));
+        let (start, (mut whole, rest)) = (at.after(LABEL_WORDS as u64), packet.as_chunks());
+        if !rest.is_empty() {
+            store(start.after(whole.len() as u64), last_word(packet));
+        }
+        for words in self.stretch(start, whole.len()) {
+            (self.copies.store)(words, whole);
+            whole = &whole[words.len()..];
+        }
+    }
+
+    /// Appends the entries of a run that fits the ring, with their padding.
+    #[inline]
+    pub fn copy(self, at: Position, header: RunHeader, out: &mut Vec<u8>) {
+        let end = out.len() + header.bytes as usize;
+        for words in self.stretch(at.after(RUN_WORDS), (header.words() - RUN_WORDS) as usize) {
+            (self.copies.load)(words, out);
+        }
+        out.truncate(end);
+    }
+}
+
+/// The last one to eight bytes of a packet, with zeros for its padding.
+#[inline(always)]
+fn last_word(packet: &[u8]) -> [u8; WORD_BYTES] {
+    let word = match packet.last_chunk() {
+        Some(&last) => u64::from_le_bytes(last) >> (8 * padding(packet.len())),
+        None => packet.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    word.to_le_bytes()
+}
