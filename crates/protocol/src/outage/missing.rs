@@ -32,17 +32,21 @@ impl Missing {
         let census = Census::new(workers.iter().copied());
         self.idle_at.retain(|_, &mut at| now - at < timing.lease);
         self.idle_at.extend(census.0.iter().filter(|(_, it)| !it.serves).map(|(&id, _)| (id, now)));
-        let shows_outage = |instances: &BTreeMap<InstanceId, bool>| {
-            let counted = |it: &Sighting| {
-                Some(Sighting { has_slots: *instances.get(&it.worker.worker.instance())?, ..*it })
+        let at_first = std::mem::take(&mut self.at_first);
+        // A switch comes here at every change of its table, and as a rule it hears everybody.
+        if workers.iter().any(|it| it.is_silent) {
+            let shows_outage = |instances: &BTreeMap<InstanceId, bool>| {
+                let counted = |it: &Sighting| {
+                    Some(Sighting { has_slots: *instances.get(&it.worker.worker.instance())?, ..*it })
+                };
+                Census::new(workers.iter().filter_map(counted)).shows_outage()
             };
-            Census::new(workers.iter().filter_map(counted)).shows_outage()
-        };
-        // An outage takes over a second to show, and a spare may have been filled since it began.
-        let a_lease_ago = census.0.keys().map(|&id| (id, !self.idle_at.contains_key(&id))).collect();
-        let at_present = census.0.iter().map(|(&id, it)| (id, it.serves)).collect();
-        let views = [std::mem::take(&mut self.at_first), a_lease_ago, at_present];
-        self.at_first = views.into_iter().find(shows_outage).unwrap_or_default();
+            // An outage takes over a second to show, and a spare may have been filled since it began.
+            let a_lease_ago = census.0.keys().map(|&id| (id, !self.idle_at.contains_key(&id))).collect();
+            let at_present = census.0.iter().map(|(&id, it)| (id, it.serves)).collect();
+            let views = [at_first, a_lease_ago, at_present];
+            self.at_first = views.into_iter().find(shows_outage).unwrap_or_default();
+        }
         let is_outage = self.is_outage();
         // While nobody is heard, nobody could inherit, so there is nothing to gain by giving up.
         let spent = if census.hears_any() { elapsed } else { Duration::ZERO };
