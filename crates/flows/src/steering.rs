@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ferry_wire::packet::tcp::{self, Flags};
 use ferry_wire::packet::{Protocol, ipv4, udp};
-use ferry_wire::{Network, SlotId};
+use ferry_wire::{Network, SlotId, TenantId};
 use multiversion::multiversion;
 use zerocopy::FromBytes;
 
@@ -29,9 +29,8 @@ const LANES: usize = 8;
 #[derive(Clone, Copy)]
 pub struct Ordinary {
     pub source: Ipv4Addr,
-    destination: u64,
     is_to_public_port: bool,
-    /// The input of the hash. A client's has only the second block.
+    /// The input of the hash. A client's has only the second block, and for a public port that is the port.
     blocks: [u64; 2],
 }
 
@@ -43,9 +42,8 @@ pub struct SlotBatch {
     tags: [u16; Self::PACKETS],
     blocks: [[u64; Self::PACKETS]; 2],
     slots: [u32; Self::PACKETS],
-    /// The position and the destination of each packet for a public port. Its slot is that port's, whatever its hash.
-    to_public_ports: [(u8, u64); Self::PACKETS],
-    public_count: usize,
+    /// A bit for each packet for a public port. Its slot is that port's, whatever its hash.
+    to_public_ports: u32,
 }
 
 impl Policy {
@@ -62,7 +60,7 @@ impl Policy {
         if !is_sound
             || ipv4::is_martian(ip.source())
             || ipv4::is_martian(ip.destination())
-            || self.routes.has_named_tenants() && from.tenant().is_some()
+            || from.0 >= self.first_routed_network()
         {
             return None;
         }
@@ -75,7 +73,13 @@ impl Policy {
             u64::from(ip.protocol) | source << 8 | destination << 56,
             select_unpredictable(way == Way::FromTenant, destination >> 8 | CONNECTION, client),
         ];
-        Some(Ordinary { source: ip.source(), destination, is_to_public_port: way == Way::ToPublic, blocks })
+        Some(Ordinary { source: ip.source(), is_to_public_port: way == Way::ToPublic, blocks })
+    }
+
+    /// Where tenants have names, only a route says whose a packet is. As one comparison, that takes no branch on the side.
+    #[inline(always)]
+    fn first_routed_network(&self) -> u32 {
+        select_unpredictable(self.routes.has_named_tenants(), Network::from(TenantId::DEFAULT).0, u32::MAX)
     }
 }
 
@@ -103,27 +107,22 @@ const USUAL_FLAGS: u32 = {
 
 impl SlotBatch {
     /// The most that it holds.
-    const PACKETS: usize = 32;
+    pub const PACKETS: usize = 32;
 
     /// The key is the configuration's `hash_key`.
     pub fn new(hash_key: [u64; 2]) -> Self {
-        let (tags, blocks, slots, to_public_ports) = Default::default();
-        Self { hash_key, count: 0, tags, blocks, slots, to_public_ports, public_count: 0 }
-    }
-
-    #[inline]
-    pub fn is_full(&self) -> bool {
-        self.count == Self::PACKETS
+        let (tags, blocks, slots) = Default::default();
+        Self { hash_key, count: 0, tags, blocks, slots, to_public_ports: 0 }
     }
 
     /// Panics if the batch is full.
     #[inline(always)]
     pub fn push(&mut self, tag: u16, packet: Ordinary) {
-        self.tags[self.count] = tag;
-        [self.blocks[0][self.count], self.blocks[1][self.count]] = packet.blocks;
-        self.to_public_ports[self.public_count] = (self.count as u8, packet.destination);
-        self.public_count += usize::from(packet.is_to_public_port);
-        self.count += 1;
+        let position = self.count;
+        self.tags[position] = tag;
+        [self.blocks[0][position], self.blocks[1][position]] = packet.blocks;
+        self.to_public_ports |= u32::from(packet.is_to_public_port) << position;
+        self.count = position + 1;
     }
 
     /// Empties the batch, and gives each packet's tag and slot.
@@ -136,9 +135,11 @@ impl SlotBatch {
             policy.slots(),
             &mut self.slots[..count.next_multiple_of(LANES)],
         );
-        for &(position, port) in &self.to_public_ports[..std::mem::take(&mut self.public_count)] {
-            if let Some((slot, _)) = policy.pool.locate(end_of(port)) {
-                self.slots[usize::from(position)] = slot.0;
+        while self.to_public_ports != 0 {
+            let position = self.to_public_ports.trailing_zeros() as usize;
+            self.to_public_ports &= self.to_public_ports - 1;
+            if let Some((slot, _)) = policy.pool.locate(end_of(self.blocks[1][position])) {
+                self.slots[position] = slot.0;
             }
         }
         self.tags[..count].iter().zip(&self.slots).map(|(&tag, &slot)| (tag, SlotId(slot)))
