@@ -116,11 +116,21 @@ impl<'a> Runs<'a> {
         }
     }
 
-    /// Appends the entries of a run that fits the ring, with their padding.
+    /// Where each entry of a run begins, and its length without its padding. Only for the end that wrote the run.
+    pub fn entries(self, run: Position, header: RunHeader) -> impl Iterator<Item = (Position, usize)> {
+        (0..header.packets).scan(run.after(RUN_WORDS), move |next, _| {
+            let label = [0, 1].map(|word| self.word(next.after(word)).load(Ordering::Relaxed).to_ne_bytes());
+            let (start, bytes) = (*next, Label::entry_bytes(label.as_flattened()));
+            *next = start.after(bytes.div_ceil(WORD_BYTES) as u64);
+            Some((start, bytes))
+        })
+    }
+
+    /// Appends so many bytes, which must be no more than the ring has.
     #[inline]
-    pub fn copy(self, at: Position, header: RunHeader, out: &mut Vec<u8>) {
-        let end = out.len() + header.bytes as usize;
-        for words in self.stretch(at.after(RUN_WORDS), (header.words() - RUN_WORDS) as usize) {
+    pub fn copy(self, from: Position, bytes: usize, out: &mut Vec<u8>) {
+        let end = out.len() + bytes;
+        for words in self.stretch(from, bytes.div_ceil(WORD_BYTES)) {
             (self.copies.load)(words, out);
         }
         out.truncate(end);

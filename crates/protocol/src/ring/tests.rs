@@ -153,6 +153,23 @@ fn what_is_read_is_kept_until_it_is_acknowledged_and_what_is_set_aside_comes_bac
 }
 
 #[test]
+fn of_a_run_only_the_packets_that_were_set_aside_come_back() {
+    let (mut writer, mut reader, _) = ends();
+    let packets = Vec::from_iter((0..5).map(packet));
+    assert!(writer.push(Time::ZERO, || (0..).zip(&packets).map(|(number, it)| (label(number), &it[..]))));
+    writer.publish(Demand::default(), (0, 0));
+    let (run, _) = reader.look().and_then(|_| reader.next(&mut Vec::new())).unwrap();
+    reader.set_aside(run, 0b11_1010, false);
+    reader.acknowledge(None);
+    let (mut expected, mut found) = (Vec::new(), Vec::new());
+    for index in [1, 3, 4] {
+        Label { index, ..label(index.into()) }.write_entry(&mut expected, &packet(index.into()));
+    }
+    writer.collect(|run, _| found.push((run.entries, run.count, run.pending))).unwrap();
+    assert_eq!(found, [(expected, 5, 0b1_1010)]);
+}
+
+#[test]
 fn what_has_been_taken_back_is_not_written_over_until_the_worker_has_left_it() {
     let (mut writer, mut reader, _) = ends();
     (0..3).for_each(|number| assert!(send(&mut writer, number)));
