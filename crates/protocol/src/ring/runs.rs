@@ -91,24 +91,28 @@ impl<'a> Runs<'a> {
             && let Some(room) = self.words.get(self.index(at)..self.index(at) + LABEL_WORDS + words)
         {
             let ((for_label, room), whole) = (room.split_at(LABEL_WORDS), packet.as_chunks().0);
-            store_by_words(for_label, header.as_chunks().0);
+            store_by_words(for_label, &header);
             for first in [0, words - 1 - HALF_WORDS] {
                 store_by_words(&room[first..][..HALF_WORDS], &whole[first..][..HALF_WORDS]);
             }
             store_by_words(&room[words - 1..], &[last_word(packet)]);
         } else {
-            self.write_any_entry(at, header, packet);
+            (0..).zip(header).for_each(|(word, bytes)| self.store(at.after(word), bytes));
+            self.write_packet(at.after(LABEL_WORDS as u64), packet);
         }
         at.after((LABEL_WORDS + words) as u64)
     }
 
+    #[inline(always)]
+    fn store(self, at: Position, bytes: [u8; WORD_BYTES]) {
+        self.word(at).store(u64::from_ne_bytes(bytes), Ordering::Relaxed);
+    }
+
     #[inline(never)]
-    fn write_any_entry(self, at: Position, header: [u8; ENTRY_BYTES], packet: &[u8]) {
-        let store = |at, bytes| self.word(at).store(u64::from_ne_bytes(bytes), Ordering::Relaxed);
-        (0..).zip(header.as_chunks().0).for_each(|(word, &bytes)| store(at.after(word), bytes));
-        let (start, (mut whole, rest)) = (at.after(LABEL_WORDS as u64), packet.as_chunks());
+    fn write_packet(self, start: Position, packet: &[u8]) {
+        let (mut whole, rest) = packet.as_chunks();
         if !rest.is_empty() {
-            store(start.after(whole.len() as u64), last_word(packet));
+            self.store(start.after(whole.len() as u64), last_word(packet));
         }
         for words in self.stretch(start, whole.len()) {
             (self.copies.store)(words, whole);
