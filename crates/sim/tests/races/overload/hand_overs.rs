@@ -44,3 +44,25 @@ fn a_source_that_resumes_serves_the_held_packets_of_all_switches_in_turn() {
     assert!(script.world.transcript.to_string().contains(" resumes "));
     assert!(longest < ms(50), "{longest:?}");
 }
+
+/// Its word of all those releases takes dozens of datagrams, and it is sent nothing until its switches have them all.
+#[test]
+fn an_overloaded_source_that_releases_many_slots_keeps_serving_though_its_datagrams_are_reordered() {
+    let busy_slots = vec![SlotId(0), SlotId(2047)];
+    let setup = Setup {
+        reorders: true,
+        busy_slots,
+        threads: vec![1, 2, 1],
+        packet_cost: us(150),
+        ..Setup::plain(2048)
+    };
+    let delays = [0, 100, 200, 300, 400].map(|after| {
+        let mut script = Script::with(setup.clone());
+        script.world.checker.allow_any_delay();
+        script.offer(2.0, EVEN).wait(ms(1000 + after)).world.checker.longest_delay = Duration::ZERO;
+        script.begin(Goal::Scale(3)).wait(s(1)).world.checker.longest_delay
+    });
+    // A ring shows the worker its switch's table, so no such word is sent, and the bound is that of any overload.
+    let most = if on_rings() { ms(160) } else { ms(155) };
+    assert!(delays.iter().all(|&it| it < most), "{delays:?}");
+}
