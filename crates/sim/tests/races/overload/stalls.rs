@@ -229,3 +229,15 @@ fn short_stalls_that_never_end_delay_no_packet_by_over_250_ms() {
     let longest = script.offer(0.8, EVEN).wait(s(1)).steal_core(A, 50).world.checker.longest_delay;
     assert!(longest < ms(250), "{longest:?} amid short stalls");
 }
+
+/// It freezes before it has sent what its last turn made, so its first word afterwards still says that it is overloaded.
+#[test]
+fn an_overload_before_a_freeze_sheds_nothing_that_came_during_it() {
+    for (before, lasts) in (150..400).step_by(25).flat_map(|it| [(it, 80), (it, 115)]) {
+        let mut setup = Setup { packet_cost: us(150), threads: vec![1, 1], ..Setup::plain(4) };
+        (setup.config.switches, setup.config.limits.switch_store) = (2, ByteSize::kib(128));
+        let mut script = Script::with(setup);
+        script.world.surge(Some(us(75)), &[1, 1]);
+        script.wait(ms(before)).at(Cue::Held, A, Harm::Freeze, ms(lasts)).grow().wait(ms(400));
+    }
+}
