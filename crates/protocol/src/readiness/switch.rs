@@ -40,6 +40,8 @@ pub struct Readiness {
 struct Path {
     /// When the worker last showed that it has a lease and gets this switch's answers, or else when it was listed.
     worked_at: Time,
+    /// The same, if it has shown that at all.
+    reached_at: Option<Time>,
     stalled_since: Option<Time>,
     /// It has no slots while others have. To reach it delivers nothing, and does not keep the tier from giving up on this switch.
     is_spare: bool,
@@ -55,7 +57,7 @@ impl Readiness {
 
     pub fn note_reached(&mut self, now: Time, worker: Owner, timing: &Timing) {
         let path = self.paths.entry(worker).or_default();
-        path.worked_at = now;
+        (path.worked_at, path.reached_at) = (now, Some(now));
         if !path.is_spare {
             self.note_contact(now, timing);
             (self.reached_at, self.is_cut_off) = (Some(now), false);
@@ -108,6 +110,8 @@ impl Readiness {
         for (owner, has_slots) in workers {
             let mut path = known.remove(&owner).unwrap_or(Path { worked_at: now, ..Path::default() });
             path.is_spare = has_owners && !has_slots;
+            // Slots may pass through several workers before any of them asks again.
+            self.reached_at = self.reached_at.max(path.reached_at.filter(|_| !path.is_spare));
             path.stalled_since = stalled.contains(&owner.worker).then(|| path.stalled_since.unwrap_or(now));
             let is_long_stalled =
                 path.stalled_since.is_some_and(|at| now - at > timing.lease * STALLED_FOR_LEASES);

@@ -174,3 +174,16 @@ fn a_drain_is_not_complete_with_a_second_instance_emptied() {
 fn a_fill_is_not_complete_with_another_instance_emptied() {
     as_many_serve_as_an_operation_says(3, Goal::Fill(InstanceId(3)));
 }
+
+/// Each worker has the slots for less than a round of leases, and so may ask a switch only while it is a spare.
+#[test]
+fn a_switch_stays_ready_while_the_slots_keep_passing_from_one_worker_to_the_next() {
+    for lasts in [230, 240, 250, 260, 270].map(ms) {
+        let mut script = Script::with(Setup { threads: vec![1, 1], ..Setup::plain(1) });
+        for turn in 0..60 {
+            script.begin(Goal::Fill(InstanceId(1 - turn % 2))).begin(Goal::Drain(InstanceId(turn % 2)));
+            script.wait(lasts);
+        }
+        script.end();
+    }
+}
