@@ -77,6 +77,7 @@ impl Checker {
         if let NodeId::Switch(id) = node.id
             && lives
             && !self.troubles.disturbed(now)
+            && !self.troubles.has_lately_parted(node.id, now, self.setup.config.timing.lease)
             && self.packets.draining(id).is_none()
             && !self.may_have_missed_the_first_owners(node)
         {
