@@ -107,7 +107,7 @@ pub fn scramble(end: SocketAddrV4) -> u64 {
 
 /// The last steps of SplitMix64.
 #[inline]
-pub fn mix(bits: u64) -> u64 {
+pub const fn mix(bits: u64) -> u64 {
     let bits = (bits ^ bits >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let bits = (bits ^ bits >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
     bits ^ bits >> 31

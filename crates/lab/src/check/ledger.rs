@@ -1,6 +1,7 @@
 //! Every packet that has gone in and has not yet come out, in the order of sending.
 
 use std::collections::VecDeque;
+use std::hint::select_unpredictable;
 use std::time::Duration;
 
 use ferry_wire::{SwitchId, Time};
@@ -79,6 +80,9 @@ pub enum Absent {
 pub struct Ledger {
     /// Has every serial from `first_recent` up to `next_serial`, at its low bits.
     recent: Vec<Entry>,
+    /// A bit for each of those, which takes the place of [`Fate::Settled`]. An entry is then only read when its packet comes
+    /// out, and need not go back to memory. The bits of a block are cleared when its first serial is given out.
+    settled: Vec<u64>,
     first_recent: u64,
     next_serial: u64,
     /// When all that was sent before each of some serials is overdue.
@@ -86,7 +90,8 @@ pub struct Ledger {
     overdue_below: u64,
     overdue: Overdue,
     forgotten_below: u64,
-    awaited_recent: usize,
+    /// How many serials are no longer both recent and awaited.
+    gone: u64,
     awaited_overdue: usize,
     /// Which packet comes after which, in the flows that have had one shed. To search a heavy flow's line for each would
     /// slow the runner, and a slow runner has longer lines.
@@ -96,16 +101,18 @@ pub struct Ledger {
 impl Ledger {
     /// Makes room for `pps` at once: growing under load would delay packets, and the tier would be blamed.
     pub fn new(pps: f64) -> Self {
+        // A generator that is catching up goes faster.
+        let (recent, settled) = ring((2.0 * pps * OVERDUE_AFTER.as_secs_f64()) as usize);
         Self {
-            // A generator that is catching up goes faster.
-            recent: ring((2.0 * pps * OVERDUE_AFTER.as_secs_f64()) as usize),
+            recent,
+            settled,
             first_recent: 0,
             next_serial: 0,
             milestones: VecDeque::new(),
             overdue_below: 0,
             overdue: Overdue::new(),
             forgotten_below: 0,
-            awaited_recent: 0,
+            gone: 0,
             awaited_overdue: 0,
             followers: HashMap::default(),
         }
@@ -113,7 +120,7 @@ impl Ledger {
 
     /// How many packets are awaited that are not overdue, and how many that are.
     pub fn awaited(&self) -> (usize, usize) {
-        (self.awaited_recent, self.awaited_overdue)
+        ((self.next_serial - self.gone) as usize, self.awaited_overdue)
     }
 
     #[inline]
@@ -123,19 +130,54 @@ impl Ledger {
 
     #[inline(always)]
     pub fn push(&mut self, entry: Entry) {
-        if self.next_serial - self.first_recent == self.recent.len() as u64 {
-            self.grow();
+        if self.next_serial.is_multiple_of(BLOCK_SERIALS) {
+            self.begin_block();
         }
         let position = self.position(self.next_serial as u32);
         ferry_flows::prefetch::item(&self.recent, position + WRITE_LEAD);
         self.recent[position] = entry;
         self.next_serial += 1;
-        self.awaited_recent += 1;
+    }
+
+    #[inline(never)]
+    fn begin_block(&mut self) {
+        if self.next_serial + BLOCK_SERIALS - self.first_recent > self.recent.len() as u64 {
+            self.grow();
+        }
+        let (block, _) = self.bit(self.next_serial as u32);
+        self.settled[block] = 0;
+    }
+
+    /// The entry of a packet to which nothing has happened: it is recent and awaited, no refusal has been taken for its
+    /// answer, and it has neither been overtaken nor can it overtake.
+    #[inline(always)]
+    pub fn next_in_line(&self, serial: u32) -> Option<&Entry> {
+        let entry = &self.recent[self.position(serial)];
+        if !self.is_recent(serial) || self.is_marked(serial) || entry.fate != Fate::Awaited {
+            return None;
+        }
+        // The bit of an older serial is in a cold line, and says nothing.
+        let is_recent = self.is_recent(entry.previous);
+        let previous = select_unpredictable(is_recent, entry.previous, serial);
+        let may_overtake =
+            (previous != serial) & !self.is_marked(previous) | !is_recent & (self.awaited_overdue > 0);
+        (!may_overtake).then_some(entry)
+    }
+
+    /// The serial must be recent and awaited.
+    #[inline(always)]
+    pub fn settle_recent(&mut self, serial: u32) {
+        let (block, bit) = self.bit(serial);
+        self.settled[block] |= bit;
+        self.gone += 1;
     }
 
     #[inline(always)]
     pub fn get(&mut self, serial: u32) -> Result<&mut Entry, Absent> {
         let entry = if self.is_recent(serial) {
+            if self.is_marked(serial) {
+                return Err(Absent::Settled);
+            }
             let position = self.position(serial);
             &mut self.recent[position]
         } else {
@@ -148,6 +190,7 @@ impl Ledger {
     /// The entry of a packet that is still awaited.
     pub fn peek(&self, serial: u32) -> Option<&Entry> {
         let entry = match self.is_recent(serial) {
+            true if self.is_marked(serial) => return None,
             true => &self.recent[self.position(serial)],
             false => &self.overdue.entries[self.find_overdue(serial).ok()?],
         };
@@ -174,12 +217,12 @@ impl Ledger {
     /// Returns the entry as it was.
     #[inline(always)]
     pub fn settle(&mut self, serial: u32) -> Result<Entry, Absent> {
-        let entry = self.get(serial)?;
+        let (is_recent, entry) = (self.is_recent(serial), self.get(serial)?);
         let before = *entry;
-        entry.fate = Fate::Settled;
-        if self.is_recent(serial) {
-            self.awaited_recent -= 1;
+        if is_recent {
+            self.settle_recent(serial);
         } else {
+            entry.fate = Fate::Settled;
             self.awaited_overdue -= 1;
         }
         Ok(before)
@@ -192,7 +235,7 @@ impl Ledger {
         if *last == serial {
             return *last = previous;
         }
-        if self.followers.len() > 2 * (self.awaited_recent + self.awaited_overdue) {
+        if self.followers.len() > 2 * (self.awaited().0 + self.awaited_overdue) {
             self.followers.clear();
         }
         self.note_followers(*last);
@@ -259,13 +302,12 @@ impl Ledger {
     /// The next packet to become overdue. It is still awaited.
     pub fn poll_overdue(&mut self, now: Time) -> Option<Entry> {
         self.pass_milestones(now);
-        let settled = |&serial: &u64| self.recent[self.position(serial as u32)].fate == Fate::Settled;
-        self.first_recent += (self.first_recent..self.next_serial).take_while(settled).count() as u64;
+        self.pass_settled();
         (self.first_recent < self.overdue_below).then(|| {
             let entry = self.recent[self.position(self.first_recent as u32)];
             self.overdue.push(self.first_recent, entry);
             self.first_recent += 1;
-            self.awaited_recent -= 1;
+            self.gone += 1;
             self.awaited_overdue += 1;
             entry
         })
@@ -291,6 +333,16 @@ impl Ledger {
         }
     }
 
+    fn pass_settled(&mut self) {
+        while self.first_recent < self.next_serial {
+            let (block, _) = self.bit(self.first_recent as u32);
+            match (self.settled[block] >> (self.first_recent % BLOCK_SERIALS)).trailing_ones() {
+                0 => return,
+                settled => self.first_recent += u64::from(settled),
+            }
+        }
+    }
+
     fn pass_milestones(&mut self, now: Time) {
         let overdue_at = now + OVERDUE_AFTER;
         if self.milestones.back().is_none_or(|&(last, _)| last + MILESTONE_EVERY <= overdue_at) {
@@ -304,6 +356,18 @@ impl Ledger {
     #[inline]
     fn position(&self, serial: u32) -> usize {
         serial as usize & (self.recent.len() - 1)
+    }
+
+    /// Where a serial is in `settled`.
+    #[inline]
+    fn bit(&self, serial: u32) -> (usize, u64) {
+        (self.position(serial) / BLOCK_SERIALS as usize, 1 << (u64::from(serial) % BLOCK_SERIALS))
+    }
+
+    #[inline]
+    fn is_marked(&self, serial: u32) -> bool {
+        let (block, bit) = self.bit(serial);
+        self.settled[block] & bit != 0
     }
 
     #[inline]
@@ -325,20 +389,22 @@ impl Ledger {
 
     #[cold]
     fn grow(&mut self) {
-        let larger = ring(2 * self.recent.len());
+        let (larger, settled) = ring(2 * self.recent.len());
         let old = std::mem::replace(&mut self.recent, larger);
+        let old_settled = std::mem::replace(&mut self.settled, settled);
         for serial in self.first_recent..self.next_serial {
-            let position = self.position(serial as u32);
+            let (position, (block, _)) = (self.position(serial as u32), self.bit(serial as u32));
             self.recent[position] = old[position % old.len()];
+            self.settled[block] = old_settled[block % old_settled.len()];
         }
     }
 }
 
-fn ring(least_entries: usize) -> Vec<Entry> {
-    let entries = least_entries.next_power_of_two();
+fn ring(least_entries: usize) -> (Vec<Entry>, Vec<u64>) {
+    let entries = least_entries.next_power_of_two().max(BLOCK_SERIALS as usize);
     let mut ring = resident(entries, entries);
     ring.resize(entries, Entry::BLANK);
-    ring
+    (ring, vec![u64::MAX; entries / BLOCK_SERIALS as usize])
 }
 
 /// Some of the serials, in order. Finding one must be quick however many there are: a checker that

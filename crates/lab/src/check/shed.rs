@@ -89,7 +89,7 @@ impl Tally {
         Self { shard, slots, origin, intervals: Vec::new(), shed: BTreeMap::new() }
     }
 
-    #[inline]
+    #[inline(never)]
     pub fn note_sent(
         &mut self,
         local: LocalSlot,

@@ -3,6 +3,7 @@
 use std::net::SocketAddrV4;
 
 use arrayvec::ArrayVec;
+use ferry_flows::prefetch;
 use ferry_wire::Config;
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -68,11 +69,12 @@ impl Callers {
         coming: impl Fn(SocketAddrV4),
     ) -> (Tuple, LocalSlot) {
         if self.ahead.is_empty() {
-            for call in std::array::from_fn::<_, DRAWN_AHEAD, _>(|_| self.call(false, rng)) {
-                let (tuple, slot) = self.dial(call, layout);
-                coming(tuple.client);
-                self.ahead.push((tuple, slot));
+            let calls = std::array::from_fn::<_, DRAWN_AHEAD, _>(|_| self.call(false, rng));
+            for call in &calls {
+                prefetch::item(&self.clients[call.service as usize].last_port, call.client as usize);
             }
+            self.ahead = calls.map(|call| self.dial(call, layout)).into();
+            self.ahead.iter().for_each(|(tuple, _)| coming(tuple.client));
             self.ahead.reverse();
         }
         self.ahead.pop().expect("it has just been filled")
@@ -88,7 +90,6 @@ impl Callers {
         let (service, remote) = self.remote(rng.random_bool(self.nat_share), rng);
         let Clients { busy, last_port } = &self.clients[service as usize];
         let client = if evenly { rng.random_range(..last_port.len() as u32) } else { busy.draw(rng) };
-        ferry_flows::prefetch::item(last_port, client as usize);
         Call { service, protocol, client, remote }
     }
 

@@ -116,12 +116,9 @@ impl Ends {
             .is_some_and(|(way, segment)| (way, segment.flags) == (direction, flags))
     }
 
-    #[inline]
-    pub fn handle(&mut self, protocol: Protocol, direction: Direction, segment: &Segment) -> Reaction {
-        if segment.flags & (Flags::SYN | Flags::ACK) == Flags::ACK {
-            self.take_note(direction, segment);
-        }
-        if self.stage == Stage::Open || !self.awaits(protocol, direction, segment.flags) {
+    /// Comes after [`Self::take_note`].
+    pub fn react(&mut self, protocol: Protocol, direction: Direction, flags: Flags) -> Reaction {
+        if !self.awaits(protocol, direction, flags) {
             return Reaction::Nothing;
         }
         let back = direction.reverse();
@@ -140,8 +137,12 @@ impl Ends {
         reaction
     }
 
-    #[inline]
-    fn take_note(&mut self, direction: Direction, segment: &Segment) {
+    /// A segment has reached its receiver.
+    #[inline(always)]
+    pub fn take_note(&mut self, direction: Direction, segment: &Segment) {
+        if segment.flags & (Flags::SYN | Flags::ACK) != Flags::ACK {
+            return;
+        }
         let (way, back) = (direction as usize, direction.reverse() as usize);
         let end = segment.seq.wrapping_add(u32::from(segment.filler_bytes) + own_number(segment.flags));
         let further = end.wrapping_sub(self.reached[way]).cast_signed().max(0);

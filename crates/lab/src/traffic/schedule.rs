@@ -39,14 +39,26 @@ impl Pace {
     }
 
     /// When the earliest that is still to do was due.
-    #[inline]
     pub fn take(&mut self) -> Option<Time> {
-        self.is_due().then(|| {
-            self.due -= 1.0;
-            let due_ns = self.as_of.as_nanos().saturating_sub((self.due * self.gap_ns) as i64 as u64);
-            self.last_due = self.last_due.max(Time::from_nanos(due_ns));
-            self.last_due
-        })
+        self.take_up_to(1).next()
+    }
+
+    /// The same for several, in order.
+    #[inline]
+    pub fn take_up_to(&mut self, most: usize) -> impl ExactSizeIterator<Item = Time> + use<> {
+        /// Times are worked out in whole numbers, with this many bits for parts of a nanosecond.
+        const FRACTION_BITS: u32 = 16;
+        let count = (self.due as usize).min(most);
+        let (first_ago_ns, as_of, least) =
+            (((self.due - 1.0) * self.gap_ns) as u64, self.as_of.as_nanos(), self.last_due);
+        let gap = ((self.gap_ns * f64::from(1 << FRACTION_BITS)) as u64).min(u64::MAX / most as u64);
+        let due_at = move |number: usize| {
+            let ago_ns = first_ago_ns.saturating_sub((number as u64 * gap) >> FRACTION_BITS);
+            least.max(Time::from_nanos(as_of.saturating_sub(ago_ns)))
+        };
+        self.due -= count as f64;
+        self.last_due = count.checked_sub(1).map_or(least, due_at);
+        (0..count).map(due_at)
     }
 
     /// This many went at times of their own, in place of the next.
@@ -115,6 +127,15 @@ impl Line {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn each_of_a_batch_has_its_own_time() {
+        let (mut pace, tick) = (Pace::default(), Duration::from_millis(1));
+        pace.advance(1_500_000.0, tick, Time::ZERO + tick);
+        let times = Vec::from_iter((0..7).flat_map(|_| pace.take_up_to(256)));
+        assert_eq!((times.len(), pace.is_due()), (1500, false));
+        assert!(times.iter().zip(1..).all(|(time, number)| time.as_nanos().abs_diff(number * 2000 / 3) <= 2));
+    }
 
     #[test]
     fn a_step_down_makes_overdue_packets_no_older_than_those_before_them() {

@@ -10,7 +10,7 @@ use super::fake_tier::{FakeTier, Parts};
 use crate::check::{ShardId, ShedNotice, Stamp};
 use crate::scenario::tests::plain_with;
 use crate::scenario::{Edge, Scenario};
-use crate::traffic::ingress::Lane;
+use crate::traffic::gather::{Framing, Pool};
 use crate::traffic::plan::Plan;
 use crate::traffic::shard::{Phase, Shard};
 use crate::traffic::{Command, Outcome, addresses, ingress};
@@ -140,14 +140,19 @@ impl Bench {
         }
         for shard in &mut self.shards {
             while shard.advance(now) {}
-            for (switch, tag, bytes) in shard.lanes().iter().flat_map(Lane::packets) {
-                let (vni, packet) = match self.edge {
-                    Edge::Bundled => (tag, bytes),
-                    Edge::Vxlan => edge::packets(bytes).next().unwrap().unwrap(),
-                };
-                self.queues[switch.index()].push_back(Parts::parse(sides.side(vni).unwrap(), packet));
+            let mut enter = |switch: SwitchId, datagram: &[u8]| {
+                for (vni, packet) in edge::packets(datagram).map(Result::unwrap) {
+                    self.queues[switch.index()].push_back(Parts::parse(sides.side(vni).unwrap(), packet));
+                }
+            };
+            if self.edge == Edge::Bundled {
+                let framing = Framing::new(&self.tier.config, true);
+                let mut speaker = Pool::speakers(1, self.tier.config.switches.into(), framing).remove(0);
+                speaker.add(&mut shard.ingress().lanes);
+                speaker.flush(now, |bundles| bundles.for_each(|(switch, bundle)| enter(switch, bundle)));
+            } else {
+                shard.ingress().take_plain().for_each(|(switch, _, datagram)| enter(switch, datagram));
             }
-            shard.lanes().iter_mut().for_each(Lane::clear);
         }
     }
 }
