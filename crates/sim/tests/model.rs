@@ -8,6 +8,7 @@ use std::hash::Hash;
 
 use ferry_sim::model::histories::{self, Histories};
 use ferry_sim::model::lease::{self, Grantors, Leases};
+use ferry_sim::model::restarts::{self, Restarts};
 use ferry_sim::model::voters::{self, Changes, Scope};
 use ferry_sim::model::witnesses::{self, Witnesses};
 use ferry_sim::model::{Flaw, Protocol};
@@ -30,6 +31,7 @@ impl Checkable for Histories {}
 impl Checkable for Leases {}
 impl Checkable for Changes {}
 impl Checkable for Witnesses {}
+impl Checkable for Restarts {}
 
 /// Visits every state. No promise may break, and every situation must be reached.
 fn holds(model: impl Checkable) {
@@ -176,6 +178,11 @@ fn old_and_empty_disks_give_no_second_owner() {
 }
 
 #[test]
+fn nor_does_a_log_that_is_put_back_with_its_witnesses() {
+    holds(Restarts { flaw: None });
+}
+
+#[test]
 fn leases_end_before_expiry() {
     holds(Leases { grantors: Grantors::Leaders, flaw: None });
     holds(Leases { grantors: Grantors::Switches, flaw: None });
@@ -315,6 +322,27 @@ mod without_its_rule {
         ] {
             println!("{flaw:?}");
             breaks(Witnesses { flaw: Some(flaw) }, "one owner");
+        }
+    }
+
+    #[test]
+    fn a_log_that_is_put_back_with_its_witnesses_gives_a_second_owner() {
+        use restarts::Flaw::*;
+        for flaw in [
+            TrustOutlivesRestart,
+            RestartedWitnessVouches,
+            OneRestartedWitnessVouches,
+            ResumeWithWorkerUnheard,
+            ResumeWithSwitchUnheard,
+            RollCallAlone,
+            TrustBeforeSwitchesHaveIt,
+            PutBackAtOnce,
+            RenewUntrusted,
+            SwitchCrossesResumption,
+            SecondCopy,
+        ] {
+            println!("{flaw:?}");
+            breaks(Restarts { flaw: Some(flaw) }, "one owner");
         }
     }
 

@@ -8,7 +8,7 @@
 //! Leases need time, so they have a model of their own in [`lease`]. It shows that a worker has no lease once
 //! the log says `expired`, and [`voters`] shows the same while switches come and go.
 //! [`histories`] shows that no owner outlives a lost log into the next one, and [`witnesses`] that a log which is put
-//! back to an old copy gives no second one.
+//! back to an old copy gives no second one. [`restarts`] shows the same if its witnesses are put back with it.
 //! This model assumes just that, and lets a worker serve at any moment until then. So it covers a worker that keeps its
 //! flows through an outage of any length: `lease` shows that the switches alone can revive a lease that was never fenced.
 
@@ -20,6 +20,7 @@ pub mod lease;
 mod log;
 mod network;
 mod promises;
+pub mod restarts;
 mod switch;
 pub mod voters;
 pub mod witnesses;
