@@ -24,7 +24,7 @@ A recovered switch is not ready, and revives no lease, until it has [caught up w
 | Fetch the table over TCP | Firewalls need not let a switch connect to an instance. |
 
 Two more rules cover a rewound log that is led for a moment, before the coordinators hear the workers. A worker counts no vote from an incarnation that its table shows to be over or never to have been.
-And no switch revives a worker whose table is no newer, and that has yet inherited from an owner whose fence it lacks. [What is left](witness-gaps.md) takes a partition as well.
+And no switch revives a worker whose table is no newer, and that has yet inherited from an owner whose fence it lacks. [What that left](witness-gaps.md) took a partition as well.
 
 ## Cost
 With no leader and a silent worker, a switch is ready after 2.8 s, where that took 0.65 s. It stays unready while it hears neither most instances nor one with a lease. A worker encodes its table on its packet thread, once, if a switch needs it.

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B4", "D102"]
-harm = "wrong answer"
-summary = "If the log and most switches are restored from snapshots during a partition, a fenced instance can serve again."
-when = "The log and most witnesses are put back to before a failover, and the coordinators then hear the fenced instance and none that knows of its fence."
-effect = "The fenced instance serves its old slots again. It does so beside their new owners if those still hold leases, or if a switch that was added since stays with it while all the others go over to them."
-remedy = "Empty a switch's state directory when you restore its host."
+status = "mended"
 +++
 
 # witness-gaps: a log that is put back with its witnesses is led behind a partition
@@ -14,7 +7,7 @@ remedy = "Empty a switch's state directory when you restore its host."
 ## Cause
 A reading of the design listed four ways to two owners. [Catching up](rewound-hosts.md) closes those of an old directory that returns quickly and of a forgotten switch. It closes the other two while the coordinators hear the workers.
 
-But a witness's position is not checked against the workers. If the log and most witnesses are put back, or the log is from before it had any, and the coordinators hear no worker that knows better, one of them leads.
+But a witness's position was not checked against the workers. If the log and most witnesses are put back, or the log is from before it had any, and the coordinators hear no worker that knows better, one of them leads.
 It renews a fenced worker. If it goes on doing so while the switches renew that worker's successor, the slot has two owners.
 
 ## What was tried
@@ -23,27 +16,40 @@ unless it has since used as many epochs. It does nothing about the leader's own 
 
 A witness that has just started could withhold its position until it has heard the workers. That was not built. It would not help while the partition hides the successor from the switches too.
 
-## Fix
+## The first fix
 Call the fenced worker A, and its successor B. With no leader, B's lease comes back only by the votes of all its voters, so no switch is then left to A. Two rules use that:
 
 - A leader renews no lease while neither it nor that worker hears any switch, and too few witnesses answer to vouch for the log. No packet can reach the worker then. It renews again as soon as one switch is heard.
 - A recovering switch that learns of an owner's fence from a worker's table revives no lease in its first 5 s. By then such a leader has stopped, and its last renewal has run out.
 
+Two owners were still possible if a new switch joined the old log and stayed with its leader, or if the copies were led within the 2 s of B's last lease.
+
+## Fix
+A restarted witness no longer vouches for a log that has restarted too. A leader that can make up half of the witnesses only with restarted ones [calls the roll](../../docs/design/witnesses.md#after-a-power-cut), and renews nobody until it has heard every node that the log lists, or the operator has confirmed it.
+It then logs a resumption, which keeps the switches from any worker that it does not list. [The decision](../decisions/resumption.md) has what the model found.
+
+The two rules of the first fix stay. They guard a tier whose format is 8, and one whose operator has confirmed an old copy by mistake.
+
 ## Cost
-If all the switches are down for over 4 s, the leases lapse, and traffic resumes one renewal later than it did. Switches that have missed a failover, and start with no leader, revive leases after 5 s and not 1.1 s.
+If the log restarts with most witnesses and a listed host does not return, the tier waits for `ferry confirm`. On an operator's own etcd, the restart of all coordinators counts as one of the log.
 
-## What is left
-**That A serves again, alone, cannot be prevented.** Take a second run with no failover: the log's hosts and the switches lose power just after the copies would have been taken, B dies, and they start again.
+A log that restarts while most witnesses are down renews no lease until half of them answer, or they are forgotten. Before, it went on renewing those that had outlasted its restart. The switches still do, if most of them run.
+
+## What no rule can prevent
+**A may serve again, alone, if no node that knows of its fence is heard.** Take a second run with no failover: the log's hosts and the switches lose power just after the copies would have been taken, and B has not joined, or has died.
 A, the log, the coordinators and the switches have the same disks and receive the same messages in both runs. In the second, A holds the only copy of its flows, and nobody else has ever served them.
-So a rule that keeps A idle in the first run also keeps the tier down after a power cut, until an operator vouches for the disks.
+So a rule that keeps A idle in the first run also keeps every tier down after a power cut, until an operator vouches for the disks.
 
-**Two owners at once are still possible,** and that is a bug:
+**A silent witness must count as restarted once the leader needs a restarted one.** Of three witnesses, let V have run on, R have restarted, and U be silent. In one run U is dead and nothing was put back.
+In another, R and U stored A's fence while V was cut off, and then R and the log were put back. The leader hears the same from V, R and A in both.
+If it revives A, then in the second run U and V are a majority that can revive B, since V lacks the fence and need hear no more from the leader. So it must wait in both runs.
 
-- A switch joins the old log, and stays with its leader while all the others go over to B. The marked race shows this.
-- By reading, the log and the witnesses are put back and led within the 2 s that B's last lease lasts.
-- By reading, the rules above rely on A's report that it hears no switch, which the leader must get along with its requests.
+**A second running copy of the tier has its own owners.** Let the copies start behind a partition, with A, while the original log or a majority of later switches goes on renewing B.
+The copies' side is the second run above. B's side receives what it would if those hosts had died, when it must go on.
 
-The first would end if the leader needed half of the witnesses for every renewal. Then the death of most switches would stop the traffic of the rest.
+## What is required, and could have been prevented
+The originals must have been stopped for a lease, 2.2 s, before the copies serve. Otherwise a B that the copies do not list, and that no switch hears, may still hold its last lease when A is revived. No switch sends it anything then, so it has only packets that were already on their way.
+[To wait that out](../decisions/resumption.md#wrong-guesses) is possible, and would slow every real restart.
 
 ## A fix that was taken out
 Commits f87fcd2d and 74cb68b2 have a model and a rule: a log that has restarted with most of its witnesses waits until it has heard every node that it lists. By itself that rule allows two owners in the model, through
@@ -53,5 +59,10 @@ It had a tier wait for its operator in too many cases: when witnesses were merel
 
 ## Tests
 - `nor_if_its_leader_goes_on_hearing_only_the_fenced_worker` in `crates/sim/tests/races/old_copies.rs`
+- `nor_if_a_new_switch_stays_with_that_leader` in `crates/sim/tests/races/old_copies.rs`
 - `a_lease_that_ended_for_want_of_any_switch_is_back_with_the_first` in `crates/sim/tests/races/old_copies.rs`
-- Expected to fail: `nor_if_a_new_switch_stays_with_that_leader` in `crates/sim/tests/races/old_copies.rs`
+- `switches_do_not_go_over_to_such_a_successor_once_the_log_has_resumed` in `crates/sim/tests/races/resumptions.rs`
+- `a_host_that_does_not_return_from_a_power_cut_is_named_and_the_operator_lets_the_tier_go_on` in `crates/sim/tests/races/resumptions.rs`
+- `nobody_is_awaited_unless_both_the_log_and_most_witnesses_have_restarted` in `crates/sim/tests/races/resumptions.rs`
+- `a_host_that_does_not_return_is_named_and_the_tier_goes_on_once_that_is_confirmed` in `crates/ferry/tests/commands/power_cut.rs`
+- `nor_does_a_log_that_is_put_back_with_its_witnesses` in `crates/sim/tests/model.rs`

@@ -112,6 +112,7 @@ impl Transcript {
             Record::VotersProposed { switches } => {
                 step(format_args!("proposed voters {:?}", Vec::from_iter(switches.iter().map(|id| id.0))))
             }
+            Record::Resumed { .. } => step(format_args!("resumed")),
             Record::VotersAdopted => step(format_args!("adopted voters")),
             Record::VotersExpired { .. } => step(format_args!("former voters end")),
             Record::Joined { node, .. } => step(format_args!("joined {node}")),

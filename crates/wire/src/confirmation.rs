@@ -20,6 +20,10 @@ pub struct Confirmation {
     pub take: Option<Take>,
     /// UDP backends of the lost tier that the configuration lacks, and that may still send to their old clients.
     pub former_backends: Vec<FormerBackend>,
+    /// The nodes without which a restarted log may go on, as the review names them. A confirmation that has any says
+    /// nothing about the configuration.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub unheard: Vec<String>,
     /// Who confirms, for the history. It is not checked.
     #[schema(max_length = 64)]
     pub author: Option<String>,
@@ -50,10 +54,28 @@ pub struct FormerBackend {
 pub struct Review {
     /// Whether the tier waits for a confirmation.
     pub is_awaited: bool,
-    /// The leader has only just begun to listen for survivors, or is fetching the table of one.
+    /// What a confirmation would answer, if it does.
+    #[serde(default)]
+    pub question: Option<Question>,
+    /// The nodes that a restarted log waits to hear, such as `instance 7`.
+    #[serde(default)]
+    pub unheard: Vec<String>,
+    /// The leader has only just begun to listen for nodes, or is fetching the table of a survivor.
     pub is_listening: bool,
     /// None unless the tier waits, and a node of the lost log has been heard.
     pub survivor: Option<Survivor>,
+}
+
+/// What the tier asks its operator. It asks one thing at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Question {
+    /// The log was restored from a backup. Is its configuration still right?
+    Restored,
+    /// The tier was founded in the place of one whose log is lost. Is its configuration right?
+    Refounded,
+    /// The log has restarted with most of its witnesses. May it go on without the nodes that it has not heard?
+    Restarted,
 }
 
 /// The newest configuration that has outlived the lost log, in a running node or on a switch's disk.

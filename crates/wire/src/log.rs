@@ -125,6 +125,10 @@ pub enum Record {
     },
     /// The proposed set takes the voters' place.
     VotersAdopted,
+    /// The log has restarted with most of its witnesses, and goes on: no node knows better, or the operator says so. Since format 9.
+    Resumed {
+        nonce: u64,
+    },
     /// No lease from the former set of this name can still be running.
     VotersExpired {
         proposed: Version,
@@ -378,6 +382,10 @@ pub struct Head {
     /// The leader misses most instances. A follower that hears them and the switches takes over. Since format 8.
     #[serde(default, skip_serializing_if = "crate::format::is_default")]
     pub misses_instances: bool,
+    /// The Raft term of the store in which the leader knew the log to be no old copy. A store that restarts begins
+    /// another. Since format 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trusted_in: Option<u64>,
     /// The sum of a hash of each batch. It tells a log that was rewound and has gone on from the one that a reader knows.
     /// Since format 8.
     #[serde(default, skip_serializing_if = "Option::is_none")]

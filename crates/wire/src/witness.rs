@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::table::RoutingTable;
+use crate::format::is_default;
+use crate::table::{RoutingTable, Version};
 use crate::{Identity, Incarnation, Time};
 
 /// How far a log has come. Only what nodes act on counts: each change of the table, and each planned move.
@@ -35,6 +36,12 @@ pub struct Store {
     /// If the switch has the first, it is to store the second in its place. The leader has checked that its log leads
     /// from the one to the other.
     pub replace: Option<(Memory, Position)>,
+    /// Vouches for a switch that has this position already, as `replace` does for one that takes it. Since format 9.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub vouch: Option<Position>,
+    /// The leader does not know yet that its log is no old copy, and so vouches for nobody. Since format 9.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_in_doubt: bool,
 }
 
 /// The answer to a [`Store`].
@@ -47,6 +54,13 @@ pub struct Stored {
     /// As in the switch's request to join.
     pub process: u32,
     pub address: SocketAddr,
+    /// Whether a leader has vouched for this process, whose position is therefore no old copy. It says so only to a
+    /// leader that is in doubt or has just [vouched](Store::vouch). Since format 9.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_vouched: bool,
+    /// For a leader in doubt, the latest table that this process has had, found on its disk, or heard of from a worker. Since format 9.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub newest: Version,
 }
 
 /// The contents of a switch's file `position`.
@@ -63,6 +77,6 @@ pub struct TableFile {
     /// The latest that the switch has had.
     pub incarnation: Incarnation,
     /// This member has been asked to exit, so the log may have let it resign.
-    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    #[serde(default, skip_serializing_if = "is_default")]
     pub was_leaving: bool,
 }

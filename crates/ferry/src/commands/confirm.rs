@@ -4,14 +4,14 @@ use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use ferry_wire::confirmation::{Confirmation, FormerBackend, Review, Take};
+use ferry_wire::confirmation::{Confirmation, FormerBackend, Question, Review, Take};
 
 use crate::print::Format;
 use crate::target::Target;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Only show whether the tier waits, and how a surviving node's configuration differs from the backup's.
+    /// Only show whether the tier waits and for what, and how a surviving node's configuration differs from the backup's.
     #[arg(long, conflicts_with_all = ["backup", "survivor", "former_backend"])]
     dry_run: bool,
     /// Serve with the configuration that `ferry config` shows, although a surviving node has another.
@@ -41,23 +41,48 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let review = client.review()?;
     if args.dry_run {
         return args.format.print(&review, |out, review| {
-            print_survivor(out, review)?;
+            print_question(out, review)?;
             writeln!(out, "{}", if review.is_awaited { WAITS } else { DOES_NOT_WAIT })
         });
     }
-    print_survivor(&mut io::stderr(), &review)?;
+    print_question(&mut io::stderr(), &review)?;
     let take = args.backup.then_some(Take::Backup).or(args.survivor.then_some(Take::Survivor));
-    let status = client.confirm(Confirmation { take, former_backends: args.former_backend, author: None })?;
-    args.format.print(&status, |out, _| {
-        writeln!(out, "{}", if review.is_awaited { CONFIRMED } else { DOES_NOT_WAIT })
+    // An option shows that the operator has a configuration in mind, and the leader then refuses.
+    let is_plain = take.is_none() && args.former_backend.is_empty();
+    let unheard = if is_plain { review.unheard.clone() } else { Vec::new() };
+    let status =
+        client.confirm(Confirmation { take, former_backends: args.former_backend, unheard, author: None })?;
+    args.format.print(&status, |out, _| match review.question {
+        None => writeln!(out, "{DOES_NOT_WAIT}"),
+        Some(Question::Restarted) => {
+            writeln!(out, "Confirmed that the log goes on without {}. {LOOK}", review.unheard.join(", "))
+        }
+        Some(_) => writeln!(out, "Confirmed the configuration. {LOOK}"),
     })
 }
 
 const WAITS: &str = "The tier waits for `ferry confirm`.";
 const DOES_NOT_WAIT: &str = "The tier does not wait for a confirmation.";
-const CONFIRMED: &str = "Confirmed. `ferry status` shows whether the tier waits for anything else.";
+const LOOK: &str = "`ferry status` shows whether the tier waits for anything else.";
 
-fn print_survivor(out: &mut dyn Write, review: &Review) -> io::Result<()> {
+fn print_question(out: &mut dyn Write, review: &Review) -> io::Result<()> {
+    match review.question {
+        None => {}
+        Some(Question::Restored) => writeln!(
+            out,
+            "The log was restored from a backup. To confirm is to say that its configuration is still right."
+        )?,
+        Some(Question::Refounded) => writeln!(
+            out,
+            "This tier takes the place of one whose log was lost. To confirm is to say that its configuration is right."
+        )?,
+        Some(Question::Restarted) => writeln!(
+            out,
+            "The log has restarted with most of its witnesses, and has not heard from {}.\n\
+             To confirm is to say that those have stopped, or that no disk was put back to an old copy.",
+            review.unheard.join(", ")
+        )?,
+    }
     let Some(survivor) = &review.survivor else { return Ok(()) };
     let node = &survivor.node;
     if survivor.differences.is_empty() {

@@ -9,6 +9,7 @@ mod narrow;
 mod next_hops;
 mod offload;
 mod operating;
+mod power_cut;
 mod real_apps;
 mod rig;
 mod shipped;

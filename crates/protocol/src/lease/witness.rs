@@ -3,8 +3,8 @@
 //! It does so whether or not it has joined, since after a power cut no switch can join until a majority has answered.
 
 use ferry_wire::message::{Message, Report};
-use ferry_wire::table::Applicant;
-use ferry_wire::witness::{Memory, PositionFile, Store, Stored, Token};
+use ferry_wire::table::{Applicant, Version};
+use ferry_wire::witness::{Memory, PositionFile, Store, Stored};
 use ferry_wire::{CoordinatorId, Identity, NodeId, Time};
 
 use crate::timing::Timing;
@@ -26,9 +26,13 @@ pub struct Witness {
     probing_since: Option<Time>,
     /// and when the last one ended.
     probed_at: Time,
+    /// The history in which a leader has vouched for this process. It is not saved, since the disk may be put back.
+    vouched_in: Option<Identity>,
+    /// The latest table that this process knows of, in the last history that it has had to do with.
+    newest: (Identity, Version),
 }
 
-type Asker = (CoordinatorId, Identity, Token);
+type Asker = (CoordinatorId, Identity, Store);
 
 impl Witness {
     pub fn new(on_disk: Option<PositionFile>) -> Self {
@@ -41,11 +45,25 @@ impl Witness {
         known.map_or(Memory::Blank(applicant.process), |file| Memory::At(file.position))
     }
 
+    pub fn note_table(&mut self, of: Identity, version: Version) {
+        self.newest = (of, version.max(self.newest_in(of)));
+    }
+
+    fn newest_in(&self, of: Identity) -> Version {
+        if self.newest.0 == of { self.newest.1 } else { 0 }
+    }
+
     pub fn handle_store(&mut self, from: CoordinatorId, of: Identity, store: Store, applicant: &Applicant) {
-        let asker = (from, of, store.token);
-        match store.replace.filter(|&(expected, _)| expected == self.memory(of, applicant)) {
+        let asker = (from, of, store);
+        let replace = store.replace.filter(|&(expected, _)| expected == self.memory(of, applicant));
+        match replace {
             Some((_, position)) => self.accepted = Some(PositionFile { identity: of, position }),
             None => self.to_answer.push(asker),
+        }
+        let is_up_to_date =
+            replace.is_some() || store.vouch.map(Memory::At) == Some(self.memory(of, applicant));
+        if is_up_to_date && !store.is_in_doubt {
+            self.vouched_in = Some(of);
         }
         if self.accepted != self.synced {
             self.awaits_disk = Some(asker);
@@ -81,9 +99,17 @@ impl Witness {
             self.writing = self.accepted;
             out.saves.extend(self.writing.map(Save::Position));
         }
-        while let Some((to, of, token)) = self.to_answer.pop() {
+        while let Some((to, of, Store { token, vouch, is_in_doubt, .. })) = self.to_answer.pop() {
             let Applicant { process, address, .. } = *applicant;
-            let stored = Stored { token, memory: self.memory(of, applicant), is_synced, process, address };
+            let stored = Stored {
+                token,
+                memory: self.memory(of, applicant),
+                is_synced,
+                process,
+                address,
+                is_vouched: (is_in_doubt || vouch.is_some()) && self.vouched_in == Some(of),
+                newest: if is_in_doubt { self.newest_in(of) } else { 0 },
+            };
             out.messages.push((NodeId::Coordinator(to), None, Message::Report(of, Report::Stored(stored))));
         }
     }

@@ -65,10 +65,11 @@ impl Recovery {
     }
 
     /// Goes on with a worker's table. The switch may have joined again since its file was written. One that has missed
-    /// a configuration waits for a leader.
+    /// a configuration or a resumption waits for a leader.
     fn with_table(mut self, id: SwitchId, own: &Applicant, table: RoutingTable) -> Option<Self> {
-        let incarnation =
-            table.switch(id).filter(|_| table.configured == self.file.table.configured)?.incarnation;
+        let own_table = &self.file.table;
+        let follows = (table.configured, table.resumption) == (own_table.configured, own_table.resumption);
+        let incarnation = table.switch(id).filter(|_| follows)?.incarnation;
         if incarnation != self.file.incarnation.as_listed() {
             return Self::new(id, own, TableFile { table, incarnation, ..self.file });
         }
@@ -172,6 +173,10 @@ impl Switch {
         let own = self.recovery.as_ref().map_or_else(|| self.membership.table(), |it| &it.file.table);
         if table.identity != own.identity || table.version <= own.version {
             return;
+        }
+        // The log has gone on without that worker, or the other way round. Only a leader can say which.
+        if table.resumption != own.resumption && self.recovery.is_none() {
+            return self.catch_up.refuse(table.version);
         }
         // The last process may have followed a log that was put back, whose leader renews a worker that this table has
         // fenced. That leader stops within a lease and a quarter of losing every switch, and a renewal lasts for a lease.

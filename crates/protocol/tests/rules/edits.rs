@@ -326,7 +326,7 @@ fn lead_during_drain(mut coordinator: Coordinator, head: log::Head, until: &str)
     let mut head = log::Head { index: 1, term: 0, format: Some(8), ..head };
     for _ in 0..1000 {
         tier.now = tier.now + ms(1);
-        let reply = match tier.poll(&mut coordinator).log {
+        let reply = match tier.poll_coordinator(&mut coordinator).log {
             Some(log::Request::Read { .. }) => {
                 let snapshot = Some(log::Snapshot { index: 1, bytes: ferry_wire::encode(&tier.cluster) });
                 Reply::Read { head, snapshot, batches: Vec::new() }

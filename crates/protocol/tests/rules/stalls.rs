@@ -59,7 +59,7 @@ impl Bench {
 
     /// Takes a millisecond, and the time of its plans. Returns how many requests it answered.
     fn turn(&mut self) -> usize {
-        let out = self.tier.poll(&mut self.coordinator);
+        let out = self.tier.poll_coordinator(&mut self.coordinator);
         let plans = out.responses.iter().filter(|(_, it)| matches!(it, api::Response::Plan(_))).count();
         self.has_given_status |= out.responses.iter().any(|(_, it)| matches!(it, api::Response::Status(_)));
         let served = out.responses.iter().filter(|(_, it)| !matches!(it, api::Response::NotLeading(_)));

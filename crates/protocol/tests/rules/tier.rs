@@ -3,11 +3,12 @@
 use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
-use ferry_protocol::{ClusterState, Machine, Outbox};
+use ferry_protocol::{ClusterState, Coordinator, Machine, Outbox};
 use ferry_wire::log::{Move, Record};
-use ferry_wire::message::{Message, News, Order, Reach};
+use ferry_wire::message::{Message, News, Order, Reach, Report};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::table::{Applicant, RoutingTable};
+use ferry_wire::witness::{Memory, Store, Stored};
 use ferry_wire::{
     Config, ConfigFile, CoordinatorId, Epoch, InstanceId, NodeId, Owner, Peer, SlotId, SwitchId, Time,
     WorkerId,
@@ -140,6 +141,21 @@ impl Tier {
         let message = Message::Order(self.cluster.table.identity, order);
         machine.handle_message(self.now, NodeId::Coordinator(CoordinatorId(0)), message);
         self.poll(machine)
+    }
+
+    /// The same as [`Self::poll`], with witnesses that vouch for the log when a new leader asks them to.
+    pub fn poll_coordinator(&self, coordinator: &mut Coordinator) -> Outbox {
+        let out = self.poll(coordinator);
+        for (to, _, message) in &out.messages {
+            if let Message::Order(of, Order::Store(Store { token, is_in_doubt: true, .. })) = *message {
+                let (memory, Applicant { process, address, .. }) =
+                    (Memory::At(Default::default()), applicant(0));
+                let stored =
+                    Stored { token, memory, is_synced: false, process, address, is_vouched: true, newest: 0 };
+                coordinator.handle_message(self.now, *to, Message::Report(of, Report::Stored(stored)));
+            }
+        }
+        out
     }
 
     pub fn poll(&self, machine: &mut impl Machine) -> Outbox {

@@ -38,7 +38,7 @@ impl Bench {
     }
 
     pub fn led_by(tier: Tier, mut coordinator: Coordinator) -> Self {
-        tier.poll(&mut coordinator);
+        tier.poll_coordinator(&mut coordinator);
         let snapshot = Some(Snapshot { index: 1, bytes: encode(&tier.cluster) });
         let head = Head { index: 1, ..Head::default() };
         coordinator.handle_log(tier.now, Reply::Read { head, snapshot, batches: Vec::new() });
@@ -49,7 +49,7 @@ impl Bench {
 
     pub fn commit(&mut self) {
         loop {
-            let out = self.tier.poll(&mut self.coordinator);
+            let out = self.tier.poll_coordinator(&mut self.coordinator);
             self.responses.extend(out.responses.into_iter().map(|(_, response)| response));
             for (to, _, message) in out.messages {
                 if let Message::Order(_, order) = message {

@@ -59,6 +59,7 @@ impl World {
                 Some(id) => self.stop(self.position(id), crash, until),
                 // The log keeps its disks, so to stop it is only to cut it off.
                 None => {
+                    self.store.term += u64::from(crash);
                     let others = self.nodes.iter().map(|node| node.id.into()).collect();
                     let severs =
                         Severs::Everything(if crash { Connections::Break } else { Connections::Stall });

@@ -4,7 +4,7 @@ use ferry_protocol::ClusterState;
 use ferry_wire::api::{OldTier, Request};
 use ferry_wire::confirmation::Confirmation;
 use ferry_wire::log::Predecessor;
-use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId};
+use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId, Time};
 
 use super::node::Input;
 use super::{Happening, World};
@@ -41,12 +41,42 @@ impl World {
 
     /// Until the slots are dealt out, since a survivor that is heard late makes the tier ask again.
     pub(super) fn confirm_promptly(&mut self) {
-        if self.now >= self.confirm_at && self.identity().is_some() && self.cluster().takeover.is_some() {
+        if self.now < self.confirm_at || self.identity().is_none() {
+            return;
+        }
+        let takes_over = self.cluster().takeover.is_some();
+        if takes_over || self.healed {
             self.confirm_at = self.now + ms(100);
-            for take in self.prompt_confirmations.clone() {
-                let confirmation = Confirmation { take: Some(take), ..Confirmation::default() };
-                self.request(self.leader(), Request::Confirm { confirmation, key: None });
+        }
+        if self.healed {
+            self.confirm_for_the_missing();
+        }
+        for take in self.prompt_confirmations.clone().into_iter().filter(|_| takes_over) {
+            let confirmation = Confirmation { take: Some(take), ..Confirmation::default() };
+            self.request(self.leader(), Request::Confirm { confirmation, key: None });
+        }
+    }
+
+    /// Lets a log that has restarted with its witnesses go on without the nodes that will never run again or live in
+    /// a lost history, and the instances that may have come back at another address.
+    fn confirm_for_the_missing(&mut self) {
+        let missing = self.nodes.iter().filter_map(|node| {
+            let is_gone = node.process.is_none() && node.due == Time::NEVER
+                || node.identity().is_some_and(|it| Some(it) != self.identity());
+            match node.id {
+                _ if !self.cluster().table.members.contains_key(&node.id) => None,
+                NodeId::Worker(worker) => (is_gone || self.setup.other_port_percent > 0)
+                    .then(|| format!("instance {}", worker.instance())),
+                other => is_gone.then(|| other.to_string()),
             }
+        });
+        let unheard = Vec::from_iter(missing);
+        if !unheard.is_empty()
+            && self.store.head.trusted_in.is_none()
+            && self.leaders_status().is_some_and(|it| it.problems.iter().any(|it| it.topic == "restart"))
+        {
+            let confirmation = Confirmation { unheard, ..Confirmation::default() };
+            self.request(self.leader(), Request::Confirm { confirmation, key: None });
         }
     }
 

@@ -39,7 +39,11 @@ fn a_log_that_loses_an_announced_flip_logs_it_again_though_the_source_is_dead() 
     // The witnesses forget what their disks have yet to store. Switch 2 keeps its new route.
     script.now(&SWITCHES[..2], Harm::Crash, ms(100)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD);
     script.world.rewind_the_disks(disks);
-    for _ in 0..100 {
+    for step in 0..100 {
+        // The log has restarted with two witnesses, and never hears A or the third.
+        if step == 15 {
+            script.confirm_the_log();
+        }
         script.run_on(ms(100));
         assert!(script.servers(1).iter().all(|&server| server == B));
     }
@@ -69,7 +73,10 @@ fn a_switch_that_alone_has_a_lost_flip_finds_the_successor_of_its_dead_destinati
         script.now(&SWITCHES[..2], Harm::Crash, ms(100)).now(&SWITCHES[2..], cut(&COORDINATORS), FOR_GOOD);
         script.world.rewind_the_disks(disks);
         script.world.talking = false;
-        for _ in 0..300 {
+        for step in 0..300 {
+            if step == 15 {
+                script.confirm_the_log();
+            }
             script.run_on(ms(100));
             assert!(script.servers(1).len() <= 1);
         }

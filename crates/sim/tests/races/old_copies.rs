@@ -9,11 +9,11 @@ use ferry_wire::{NodeId, SwitchId};
 use super::recoveries::{has_a_life, passes_through};
 use crate::script::*;
 
-fn all_but(site: Site) -> Vec<Site> {
+pub fn all_but(site: Site) -> Vec<Site> {
     [A, B, C].into_iter().chain(SWITCHES).chain(COORDINATORS).filter(|&it| it != site).collect()
 }
 
-fn copy_all(script: &mut Script) -> [Files; 3] {
+pub fn copy_all(script: &mut Script) -> [Files; 3] {
     [0, 1, 2].map(|id| script.world.copy_switch_disk(SwitchId(id)))
 }
 
@@ -29,7 +29,7 @@ fn put_back(script: &mut Script, copies: [Files; 3]) {
 }
 
 /// Each list of workers that has served slot 0 in this time.
-fn owners(script: &mut Script, span: Duration) -> Vec<Vec<Site>> {
+pub fn owners(script: &mut Script, span: Duration) -> Vec<Vec<Site>> {
     let look = |_| {
         script.run_on(ms(5));
         script.servers(0)
@@ -130,13 +130,21 @@ fn a_rewound_log_that_is_led_before_the_successor_is_heard_gives_no_second_owner
     assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
 }
 
-/// The rewound log's leader revives A. The first three switches are then put back again, come up after this long where it
-/// cannot reach them, and catch up with B.
-fn owners_after_the_switches_change_sides(after: Duration, one_more_joins: bool) -> Vec<Vec<Site>> {
+/// The rewound log is led, and revives A if the operator wrongly confirms it. The first three switches are then put back again,
+/// come up after this long where its leader cannot reach them, and catch up with B.
+fn owners_after_the_switches_change_sides(
+    after: Duration,
+    is_confirmed: bool,
+    one_more_joins: bool,
+) -> Vec<Vec<Site>> {
     owners_after_a_rewound_log_was_led(|script| {
         let copies = copy_all(script);
-        script.now(&[B, C], cut(&[&COORDINATORS[..], &[switch(3)]].concat()), FOR_GOOD).run_on(ms(5800));
-        assert_eq!(script.servers(0), [A]);
+        script.now(&[B, C], cut(&[&COORDINATORS[..], &[switch(3)]].concat()), FOR_GOOD).run_on(ms(5100));
+        if is_confirmed {
+            script.confirm_the_log();
+        }
+        script.run_on(ms(700));
+        assert_eq!(script.servers(0), &[A][..is_confirmed.into()]);
         if one_more_joins {
             script.world.add_switch(SwitchId(3));
         }
@@ -149,16 +157,14 @@ fn owners_after_the_switches_change_sides(after: Duration, one_more_joins: bool)
 #[test]
 fn nor_if_its_leader_goes_on_hearing_only_the_fenced_worker() {
     for after in [4000, 2000, 900].map(ms) {
-        assert_eq!(owners_after_the_switches_change_sides(after, false), [[A], [B]], "two owners");
+        assert_eq!(owners_after_the_switches_change_sides(after, false, false), [[B]]);
+        assert_eq!(owners_after_the_switches_change_sides(after, true, false), [[A], [B]], "two owners");
     }
 }
 
-// Known issue: journal/bugs/witness-gaps.md
 #[test]
-#[should_panic(expected = "two owners")]
 fn nor_if_a_new_switch_stays_with_that_leader() {
-    let owners = owners_after_the_switches_change_sides(s(2), true);
-    assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
+    assert_eq!(owners_after_the_switches_change_sides(s(2), false, true), [[B]], "two owners");
 }
 
 /// One switch of three is too few to vouch for the log.

@@ -94,12 +94,15 @@ fn most_switches_that_lose_their_disks_at_once_join_only_when_an_operator_says_s
 }
 
 #[test]
-fn a_power_cut_of_the_whole_tier_needs_no_operator() {
+fn a_power_cut_of_the_whole_tier_needs_no_operator_unless_a_host_stays_down() {
     for dead in [&[][..], &SWITCHES[..1]] {
         let mut script = Script::silent(Setup::plain(2), 0);
         let all = [&CONTROL_PLANE[..], &SWITCHES, &[A, B, C]].concat();
-        script.wait(s(1)).now(dead, Harm::Crash, FOR_GOOD).now(&all, Harm::Crash, s(5)).wait(s(10));
-        assert_eq!(script.servers(0).len(), 1, "{}", script.world.transcript);
+        script.wait(s(1)).now(dead, Harm::Crash, FOR_GOOD).now(&all, Harm::Crash, s(5)).wait(s(7));
+        if !dead.is_empty() {
+            script.confirm_the_log();
+        }
+        assert_eq!(script.wait(s(3)).servers(0).len(), 1, "{}", script.world.transcript);
     }
 }
 

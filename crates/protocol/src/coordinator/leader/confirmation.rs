@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use ferry_wire::Config;
 use ferry_wire::api::ChangeTerms;
-use ferry_wire::confirmation::{Confirmation, FormerBackend, Replacement, Review, Survivor, Take};
+use ferry_wire::confirmation::{Confirmation, FormerBackend, Question, Replacement, Review, Survivor, Take};
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::tenant::DEFAULT_NAME;
@@ -38,8 +38,11 @@ pub fn review(
         survivors.in_order().pop().map(|it| (it.node, it.table.identity, cluster.differences_of(&it.table)));
     let survivor = later.or(survivors.agreeing.map(|(node, identity)| (node, identity, Vec::new())));
     let is_awaited = survivors.await_confirmation(cluster);
+    let question = if cluster.restored.is_some() { Question::Restored } else { Question::Refounded };
     Review {
         is_awaited,
+        question: is_awaited.then_some(question),
+        unheard: Vec::new(),
         is_listening: is_awaited && evidence.is_listening(now),
         survivor: survivor.filter(|_| is_awaited).map(|(node, identity, differences)| Survivor {
             node: node.to_string(),
@@ -52,7 +55,7 @@ pub fn review(
 /// The records that confirm the tier's configuration. There are none if it does not wait for that.
 pub fn decide(context: &LeaderContext, confirmation: &Confirmation) -> Result<Vec<Record>, String> {
     let (cluster, survivors) = (context.cluster, &context.detector.survivors);
-    let Confirmation { take, former_backends, author } = confirmation;
+    let Confirmation { take, former_backends, author, .. } = confirmation;
     if !survivors.await_confirmation(cluster) {
         let asks_for_nothing = *take != Some(Take::Survivor) && former_backends.is_empty();
         return if asks_for_nothing { Ok(Vec::new()) } else { Err(NOT_AWAITED.into()) };

@@ -15,13 +15,13 @@
 //! Each switch has one request outstanding, and whatever the log gains meanwhile shares the next write to its disk.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::event::Event;
-use ferry_wire::message::Order;
+use ferry_wire::format::FORMAT_9;
+use ferry_wire::message::{News, Order};
 use ferry_wire::witness::{Memory, Store, Stored};
-use ferry_wire::{Epoch, NodeId, SwitchId, Time};
+use ferry_wire::{Epoch, Incarnation, NodeId, SwitchId, Time};
 
 use super::context::LeaderContext;
 use crate::coordinator::state::ClusterState;
@@ -66,6 +66,17 @@ struct Contact {
     asked_at: Option<Time>,
     /// When it last asked to join. Until it has joined, nothing else shows that it runs.
     applied_at: Option<Time>,
+    /// The latest life that it has recovered to from its disk. Such a process does not ask to join.
+    recovered: Incarnation,
+    /// Whether it may have restarted since a leader last vouched for it.
+    may_lack_vouch: bool,
+}
+
+/// Whether an answer is to this leader, and from the switch that the log lists. Another process may have been started with the
+/// same id at another address, and has another disk.
+pub fn is_from_listed_disk(context: &LeaderContext, from: SwitchId, answer: &Stored) -> bool {
+    let listed_at = context.cluster.table.switch(from).map(|member| member.applicant.address);
+    answer.token.0 == context.head.nonce && listed_at.is_none_or(|address| address == answer.address)
 }
 
 impl Contact {
@@ -104,6 +115,16 @@ impl Witnesses {
         self.switches.entry(id).and_modify(|contact| contact.applied_at = Some(now));
         if !self.has_position(id, process) {
             self.applicants.insert(id, now);
+        }
+    }
+
+    /// A witness that has recovered from its disk must be vouched for again.
+    pub fn handle_news(&mut self, from: SwitchId, news: &News) {
+        if let (&News::Switch { life, .. }, Some(contact)) = (news, self.switches.get_mut(&from))
+            && life.is_recovered()
+            && life > contact.recovered
+        {
+            (contact.recovered, contact.may_lack_vouch) = (life, true);
         }
     }
 
@@ -160,10 +181,7 @@ impl Witnesses {
 
     /// Takes an answer whose position, if it has one, the log has passed.
     pub fn handle_answer(&mut self, context: &LeaderContext, from: SwitchId, answer: Stored) {
-        // Another process may have been started with the same id. It has another disk.
-        let is_elsewhere = |address: SocketAddr| address != answer.address;
-        let listed_at = context.cluster.table.switch(from).map(|member| member.applicant.address);
-        if answer.token.0 != context.head.nonce || listed_at.is_some_and(is_elsewhere) {
+        if !is_from_listed_disk(context, from, &answer) {
             return;
         }
         let contact = self.switches.entry(from).or_default();
@@ -182,6 +200,7 @@ impl Witnesses {
             }
         }
         contact.answer = Some(answer);
+        contact.may_lack_vouch &= !answer.is_vouched;
         // One whose disk is busy answers again when it is done.
         contact.asked_at.take_if(|&mut at| answer.is_synced && answer.token.1 >= at);
         if self.has_position(from, answer.process) {
@@ -227,15 +246,23 @@ impl Witnesses {
         *values.select_nth_unstable(set.len() - needed).1
     }
 
-    /// Sends the requests that are due, and returns when to repeat them.
-    pub fn poll(&mut self, context: &mut LeaderContext, orders: &mut Vec<(NodeId, Order)>) -> Time {
+    /// Sends the requests that are due, and returns when to repeat them. A leader that [trusts its log](super::resumption)
+    /// vouches for each witness that it brings up to date, and for any that has restarted with nothing to catch up on.
+    pub fn poll(
+        &mut self,
+        context: &mut LeaderContext,
+        is_trusted: bool,
+        orders: &mut Vec<(NodeId, Order)>,
+    ) -> Time {
         self.count(context);
         let LeaderContext { now, cluster, head, .. } = *context;
         self.applicants.retain(|_, &mut at| now - at < cluster.timing().silence());
         let witnesses = self.sets.1.iter().flatten();
         let (end, mut wake) = (cluster.chain.end(), Time::NEVER);
+        let may_vouch = is_trusted && cluster.table.format >= FORMAT_9;
         for id in witnesses.chain(self.applicants.keys()).copied().collect::<BTreeSet<_>>() {
             let contact = self.switches.entry(id).or_default();
+            let vouch = (may_vouch && contact.may_lack_vouch).then_some(end);
             let replaces = contact.answer.map(|answer| answer.memory).filter(|&memory| match memory {
                 Memory::At(position) => position != end,
                 Memory::Blank(_) => self.confirmed_at >= Some(contact.blank_since),
@@ -244,6 +271,7 @@ impl Witnesses {
             let is_blank = contact.answer.is_some() && contact.position_told_at().is_none();
             let is_unsure = contact.synced < Some(end.height)
                 || self.applicants.contains_key(&id)
+                || vouch.is_some()
                 || contact.position_told_at() < self.wanted_at && self.confirmed_at < self.wanted_at;
             let asked_at = contact.asked_at.or_else(|| {
                 contact.answer.filter(|_| is_blank && replaces.is_none()).map(|answer| answer.token.1)
@@ -253,7 +281,9 @@ impl Witnesses {
             }
             if asked_at.is_none_or(|at| now - at >= RETRY) {
                 contact.asked_at = Some(now);
-                let store = Store { token: (head.nonce, now), replace: replaces.map(|memory| (memory, end)) };
+                let replace = replaces.map(|memory| (memory, end));
+                let store = Store { token: (head.nonce, now), replace, vouch, is_in_doubt: !is_trusted };
+                contact.may_lack_vouch |= !is_trusted;
                 orders.push((NodeId::Switch(id), Order::Store(store)));
             }
             wake = wake.min(contact.asked_at.or(asked_at).unwrap_or(now) + RETRY);
