@@ -406,6 +406,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [merged-vip-gap](bugs/merged-vip-gap.md): merging two VIPs closed one of them while the change waited
 - [named-side](bugs/named-side.md): an instance that has lost every named tenant's host keeps its slots
 - [narrowed-vip-ends-udp](bugs/narrowed-vip-ends-udp.md): splitting a VIP ended the UDP flows of a new backend for TCP
+- [overtaken-report](bugs/overtaken-report.md): a late report makes a worker with no lease pass for a successor
 - [parts-hide-tenant](bugs/parts-hide-tenant.md): a change to one route ended the flows of a named tenant that had no part in it
 - [second-protocol-unannounced](bugs/second-protocol-unannounced.md): a backend took a second protocol before the switches steered it
 - [short-operation](bugs/short-operation.md): a drain, a fill or a roll ends well with too few instances serving
@@ -485,7 +486,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [long-quarantine](bugs/long-quarantine.md) (**open**): one slow reading of a switch's clock made an heir refuse new UDP for too long
 - [long-wait-remap](bugs/long-wait-remap.md): a UDP flow whose packets wait through a long fault comes back on another port
 - [outlived-switch](bugs/outlived-switch.md): a packet that outlives its switch opens its ended flow afresh
-- [pause-behind-slow-link](bugs/pause-behind-slow-link.md) (**open**): a worker misses its own pause when its switches' answers are slow
+- [pause-behind-slow-link](bugs/pause-behind-slow-link.md): a worker misses its own pause when its switches' answers are slow
 - [silent-switch](bugs/silent-switch.md): the tier has to guess what a silent switch has been sent
 - [slow-link-doubt](bugs/slow-link-doubt.md): behind a slow link, ever more replies were refused as doubtful
 - [unknown-switch](bugs/unknown-switch.md): one partition ends a flow whose packet arrived in time
@@ -535,7 +536,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rewound-hosts](bugs/rewound-hosts.md): switches that start from snapshots give a slot two owners
 - [rewound-log](bugs/rewound-log.md): a log whose disks were all put back gives a slot two owners
 - [slow-log-read](bugs/slow-log-read.md): a large log was never read over a slow link
-- [witness-gaps](bugs/witness-gaps.md) (**open**): a log that is put back with its witnesses is led behind a partition
+- [witness-gaps](bugs/witness-gaps.md): a log that is put back with its witnesses is led behind a partition
 - [witness-majority](bugs/witness-majority.md) (**open**): a few dead switches of a large tier can stop every failover
 
 ## The test rigs
@@ -554,6 +555,5 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**open**): one upgrade with the NAT log on missed 1,773 packets
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
-- [overtaken-report](bugs/overtaken-report.md) (**open**): a late report makes a worker with no lease pass for a successor
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
