@@ -83,10 +83,15 @@ impl<const BYTES: usize> Expiring<BYTES> {
     }
 
     pub fn contains(&self, digest: u64, now_ns: u64) -> bool {
+        self.deadline_of(digest).is_some_and(|deadline| !deadline.has_passed(now_ns))
+    }
+
+    /// It may have passed.
+    #[inline]
+    pub fn deadline_of(&self, digest: u64) -> Option<Deadline> {
         let wanted = Entry::new(digest, Deadline::default());
         let sorted = self.sorted.get(self.rank(wanted.digest())).filter(|entry| entry.key == wanted.key);
-        let deadline = sorted.map(|entry| &entry.deadline).or_else(|| self.latest.get(&wanted.key));
-        deadline.is_some_and(|deadline| !deadline.has_passed(now_ns))
+        sorted.map(|entry| entry.deadline).or_else(|| self.latest.get(&wanted.key).copied())
     }
 
     pub fn insert(&mut self, digest: u64, deadline: Deadline) {

@@ -73,6 +73,8 @@ pub struct Sent {
     /// [`CLIENT`] or [`SERVER`].
     pub from: usize,
     pub flags: Flags,
+    /// The sequence number after it.
+    pub end: u32,
     pub switch: SwitchId,
 }
 
@@ -257,6 +259,11 @@ impl Traffic {
     /// Opens a translated UDP flow.
     pub fn ask_the_popular_server(&mut self, slot: SlotId) -> usize {
         self.open_to(POPULAR, slot, false, false)
+    }
+
+    /// Opens a translated TCP connection.
+    pub fn call_the_popular_server(&mut self, slot: SlotId) -> usize {
+        self.open_to(POPULAR, slot, true, false)
     }
 
     pub fn stir_anywhere(&mut self) {
@@ -490,7 +497,7 @@ impl Traffic {
         let transport =
             flow.transport(from, flags, end.wrapping_sub(length), connection.acknowledgement[from]);
 
-        let sent = Sent { stamp: self.sent.len() as u32, flow, from, flags, switch };
+        let sent = Sent { stamp: self.sent.len() as u32, flow, from, flags, end, switch };
         let mut payload = vec![0; bytes];
         payload[..STAMP_BYTES].copy_from_slice(&sent.stamp.to_be_bytes());
         if flow.is_dns {

@@ -8,10 +8,10 @@
 use ferry_wire::packet::Protocol;
 
 use super::Slot;
-use crate::record::Record;
+use crate::record::{Flow, Record};
 use crate::table::Place;
 use crate::tcp::{Restart, Segment};
-use crate::{Context, Discard, Lookup};
+use crate::{Context, Discard, Lookup, Policy};
 
 impl Slot {
     /// Whether the packet is a new SYN, and the record's own was never answered. Then there is no connection to keep.
@@ -20,6 +20,11 @@ impl Slot {
             && lookup.key.way.is_from_client()
             && !lookup.is_error
             && Segment::read(payload).is_ok_and(|it| self.table.get(place).tcp.is_superseded_by(&it))
+    }
+
+    /// Whether a new connection between this flow's ends may have its backend or its public port.
+    pub(super) fn may_succeed(&self, flow: &Flow, now_ns: u64, policy: &Policy) -> bool {
+        policy.would_choose(flow, self.aliases()) && !self.is_taken_early(flow, now_ns, policy)
     }
 
     /// Stops a restart that may not take the record over, so that a later copy of the SYN opens a flow afresh.
@@ -39,7 +44,7 @@ impl Slot {
         }
         let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
         let may_share = tcp.has_asked_in_vain()
-            && cx.policy.would_choose(flow, self.aliases())
+            && self.may_succeed(flow, now_ns, &cx.policy)
             && !self.quarantine.wants_proof(now_ns);
         match restart {
             Restart::Accepted if tcp.seems_live() && may_share => {
@@ -53,7 +58,7 @@ impl Slot {
                 Err(self.challenge(place, lookup, cx))
             }
             Restart::Resent if tcp.seems_live() => Err(self.challenge(place, lookup, cx)),
-            _ if cx.policy.would_choose(flow, self.aliases()) => Ok(()),
+            _ if self.may_succeed(flow, now_ns, &cx.policy) => Ok(()),
             // The server is reset, like any that has no flow.
             Restart::Accepted => {
                 cx.prompt_client(self.id, self.table.get(place), self.aliases());
