@@ -99,7 +99,11 @@ impl Policy {
             self.check_errors_sender(vni, network, packet)?;
         }
         let (way, flowless) = self.way_of(network, &reading);
-        let slot = self.slot_of_client(if way.is_from_client() { source } else { destination });
+        let home = match way {
+            Way::ToVip => reading.protocol.and_then(|protocol| self.home_of_vip(destination, protocol)),
+            _ => self.home_of(network),
+        };
+        let slot = self.slot_of_client(if way.is_from_client() { source } else { destination }, home);
         Ok(Steering { slot, source: source.ip(), is_flowless: flowless.is_some(), named_route })
     }
 

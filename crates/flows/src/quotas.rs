@@ -1,6 +1,7 @@
 //! Named tenants' quotas of ports and of new flows, and the counts that are shown for each tenant.
 //!
-//! Workers share nothing, so each enforces the part of a quota that goes with its slots. The hash spreads a tenant's flows
+//! Workers share nothing, so each enforces the part of a quota that goes with its slots, or with those that it has of
+//! a folded tenant's. The hash spreads a tenant's flows
 //! evenly over those, but for chance, and [`allowance`] adds a margin for that.
 //!
 //! Slots that move from worker to worker would let a tenant fill one margin after another. So once the leader has found it at
@@ -18,6 +19,7 @@ use ferry_wire::{Network, SlotId, TenantId, Time};
 use foldhash::HashMap;
 
 use crate::Discard;
+use crate::bitmap::Bitmap;
 use crate::record::Flow;
 
 /// An attempt that has waited this long inside the tier is part of a backlog, which leaves faster than it came.
@@ -35,6 +37,8 @@ pub struct Quotas {
     pub next_slot: SlotId,
     /// The part of all slots that the worker has.
     part: f64,
+    /// Which they are, and how many the tier has, if any tenant is folded.
+    slots: (Bitmap, u32),
     at_quota: HashMap<TenantId, AtQuota>,
     totals_hold_until: Time,
     /// The own addresses on which this count has found other tenants' UDP. Whoever finishes the count empties it.
@@ -73,14 +77,30 @@ impl Quotas {
         self.part = part;
     }
 
-    fn part(&self) -> f64 {
-        Some(self.part).filter(|&part| part > 0.0).unwrap_or(1.0)
+    /// Says which of the tier's slots those are. Only folded tenants need that.
+    pub fn note_slots(&mut self, slots: impl Iterator<Item = SlotId>, tier_slots: u32) {
+        self.slots = (Bitmap::default(), tier_slots);
+        slots.for_each(|slot| self.note_slot(slot, true));
+    }
+
+    pub(crate) fn note_slot(&mut self, slot: SlotId, is_here: bool) {
+        if is_here { self.slots.0.insert(slot.index()) } else { self.slots.0.remove(slot.index()) }
+    }
+
+    /// The part of this tenant's slots that the worker has.
+    fn part(&self, named: &Named) -> f64 {
+        let (here, tier_slots) = (&self.slots.0, self.slots.1);
+        let part = named.tenant.home.map_or(self.part, |home| {
+            let at_home = home.slots(tier_slots).filter(|it| here.contains(it.index())).count();
+            at_home as f64 / f64::from(home.count(tier_slots))
+        });
+        Some(part).filter(|&part| part > 0.0).unwrap_or(1.0)
     }
 
     pub(crate) fn has_all_its_ports(&self, named: &Named) -> bool {
         let ports = || self.accounts.get(&named.id).map_or(0, |account| account.ports);
         named.tenant.max_ports.is_some_and(|quota| {
-            ports() >= allowance(quota, self.part())
+            ports() >= allowance(quota, self.part(named))
                 || self.at_quota.get(&named.id).is_some_and(|it| it.quota == quota && it.given_back == 0)
         })
     }
@@ -103,10 +123,10 @@ impl Quotas {
         now: Time,
         age: Duration,
     ) -> Result<(), Discard> {
-        let (part, lacks_port) = (self.part(), needs_port && self.has_all_its_ports(named));
+        let lacks_port = needs_port && self.has_all_its_ports(named);
+        let rate = named.tenant.max_new_flows_per_s.map(|quota| (quota, self.part(named)));
         let account = self.accounts.entry(named.id).or_default();
-        if named.tenant.max_new_flows_per_s.is_some_and(|quota| !account.take_attempt(quota, part, now, age))
-        {
+        if rate.is_some_and(|(quota, part)| !account.take_attempt(quota, part, now, age)) {
             Err(Discard::RateQuota)
         } else if lacks_port {
             Err(Discard::PortQuota)

@@ -47,7 +47,8 @@ pub struct SlotBatch {
 }
 
 impl Policy {
-    /// None unless the packet is sound TCP or UDP between two routable addresses, and `from` needs no route to say whose it is.
+    /// None unless the packet is sound TCP or UDP between two routable addresses, `from` needs no route to say whose it is,
+    /// and it is not for a folded tenant's VIP.
     #[inline(always)]
     pub fn read_ordinary(&self, from: Network, packet: &[u8]) -> Option<Ordinary> {
         let (ip, payload) = ipv4::Header::ref_from_prefix(packet).ok()?;
@@ -67,6 +68,9 @@ impl Policy {
         let tuple = port_tuple(ip, payload).ok()?;
         let protocol = select_unpredictable(ip.protocol == Protocol::Udp as u8, Protocol::Udp, Protocol::Tcp);
         let way = port_key(from, protocol, tuple, self).way;
+        if self.home_of_vip(tuple.destination, protocol).is_some() {
+            return None;
+        }
         let [source, destination] = [tuple.source, tuple.destination].map(word_of);
         let client = select_unpredictable(way == Way::ToVip, source, destination) | CLIENT;
         let blocks = [

@@ -5,8 +5,8 @@ use std::mem::take;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use ferry_wire::SlotId;
 use ferry_wire::config::{BackendId, FIRST_PORT, VipId, VipNews};
+use ferry_wire::{Network, SlotId};
 use foldhash::HashMap;
 use rand_chacha::rand_core::Rng;
 
@@ -96,14 +96,17 @@ impl Context {
     pub fn health_check_source(
         &mut self,
         vip: IpAddr,
+        backends: Network,
         is_served: impl Fn(SlotId) -> bool,
     ) -> Option<(SocketAddr, SlotId, u32)> {
+        let home = self.policy.home_of(backends);
+        home.is_none_or(|it| it.slots(self.policy.slots()).any(&is_served)).then_some(())?;
         let last = if self.policy.is_in_pool(vip) { FIRST_PORT - 1 } else { u16::MAX };
         let start = last - scale(self.random.next_u64(), (last - FIRST_UNPRIVILEGED_PORT).into()) as u16;
         let sequence = self.random.next_u32();
         (start..=last).chain(FIRST_UNPRIVILEGED_PORT..start).find_map(|port| {
             let source = SocketAddr::new(vip, port);
-            let slot = self.policy.slot_of_client(source);
+            let slot = self.policy.slot_of_client(source, home);
             is_served(slot).then_some((source, slot, sequence))
         })
     }

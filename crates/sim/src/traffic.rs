@@ -130,6 +130,8 @@ pub struct Traffic {
     policy: Policy,
     edge: Edge,
     tenants: Vec<(u32, Network)>,
+    /// For each of those that is folded, the only slots that it can have flows in.
+    homes: BTreeMap<usize, Vec<SlotId>>,
     /// Whether some port leads to any one slot in two tenants at once.
     has_twins: bool,
     /// The tenant whose hosts the VIP's backends are.
@@ -164,6 +166,10 @@ impl Traffic {
             policy: Policy::new(&setup.config),
             edge: setup.config.edge.clone(),
             tenants: crate::tenants::all(&setup.config),
+            homes: (1..)
+                .zip(setup.config.tenants.iter())
+                .filter_map(|(at, named)| Some((at, named.tenant.home?.slots(setup.config.slots).collect())))
+                .collect(),
             vip_tenant: setup.config.vips.first().and_then(|vip| vip.tenant.as_ref()).map(|name| {
                 setup.config.tenants.iter().position(|it| it.name == *name).map_or(0, |at| at + 1)
             }),
@@ -363,14 +369,20 @@ impl Traffic {
         let own = SocketAddrV4::new((SERVERS + number as u32).into(), 443);
         let server =
             if (self.lopsided || self.has_twins) && number.is_multiple_of(3) { POPULAR } else { own };
-        self.open_to(if nat { server } else { VIP }, slot, tcp, false)
+        let has_vip = self.vip_tenant.is_none_or(|tenant| self.has_slot(tenant, slot));
+        self.open_to(if nat || !has_vip { server } else { VIP }, slot, tcp, false)
+    }
+
+    fn has_slot(&self, tenant: usize, slot: SlotId) -> bool {
+        self.homes.get(&tenant).is_none_or(|home| home.contains(&slot))
     }
 
     fn open_to(&mut self, target: SocketAddrV4, slot: SlotId, tcp: bool, is_dns: bool) -> usize {
         let (number, nat) = (self.connections.len(), target != VIP);
         let host = |network: u32, port| SocketAddrV4::new((network + number as u32).into(), port);
-        let has_twin = self.has_twins && target.ip() == POPULAR.ip();
+        let has_twin = self.has_twins && target.ip() == POPULAR.ip() && self.has_slot(1, slot);
         let tenant = if has_twin { 1 } else { number / 3 % self.tenants.len() };
+        let tenant = if self.has_slot(tenant, slot) { tenant } else { 0 };
         // A switch drops a backend's packet as forged unless a route leads to its source.
         let has_route =
             self.edge.routes.iter().any(|it| {

@@ -33,10 +33,12 @@ pub fn move_backends(config: &mut Config) {
     config.vips[0].backends = vec![Backend::new(address, 1)];
 }
 
-/// Sends all new translated connections to a new address, and the first.
+/// Sends all new translated connections to a new address, and the first of the pool or of their tenant.
 pub fn add_address(config: &mut Config) {
-    config.public[1..].iter_mut().for_each(|public| public.retired = true);
+    let kept = Vec::from_iter(config.tenants.iter().filter_map(|it| it.tenant.public.first().copied()));
+    config.public[1..].iter_mut().for_each(|public| public.retired = !kept.contains(&public.address));
     config.public.push(public_address(config.public.len(), false));
+    crate::tenants::offer_newest_address(config);
 }
 
 pub fn do_housekeeping_step(world: &mut World, dice: &mut Dice) {

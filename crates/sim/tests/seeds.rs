@@ -224,6 +224,25 @@ fn no_packet_crosses_between_tenants_that_have_the_same_addresses() {
 }
 
 #[test]
+fn a_tenant_that_is_folded_onto_a_few_slots_keeps_every_promise() {
+    let kind = Wider::Tenants.seeds() + ferry_sim::FOLDED;
+    for others in [
+        0,
+        HOUSEKEEPING_FROM + ON_RINGS,
+        FEW_PORTS_FROM,
+        Wider::Queries.seeds() + Wider::ReusedPorts.seeds(),
+        Wider::Ipv6.seeds() + LOPSIDED_FROM,
+    ] {
+        let mut failures = survey(kind + others..kind + others + 100, None, threads()).failures;
+        // This one has met journal/bugs/stretched-round.md, and may break nothing else.
+        failures.retain(|&seed, it| {
+            (seed, &*it.what) != (10245500500000000018, "switch 0 has stopped being ready")
+        });
+        assert_eq!(failures, [].into());
+    }
+}
+
+#[test]
 fn a_sample_of_seeds_in_which_a_switch_outlasts_the_routers_hold_time_passes() {
     let (kind, mut branches) = (Wider::SilentSwitches.seeds(), Branches::default());
     for first in [kind, kind + Wider::Queries.seeds() + FEW_PORTS_FROM] {

@@ -8,6 +8,7 @@ use siphasher::sip::SipHasher13;
 
 use crate::api::ConfigChange;
 use crate::removal::{self, Removal};
+use crate::tenant::Tenant;
 use crate::{Config, ConfigFile};
 
 /// The keys that tell the entries of a list apart, such as one VIP or one route from the next.
@@ -25,7 +26,7 @@ impl Config {
     pub fn revision(&self) -> String {
         let mut hasher = SipHasher13::new();
         hasher.write(self.keys().to_string().as_bytes());
-        self.tenants.iter().for_each(|it| hasher.write(&crate::encode(&(&it.name, &it.tenant))));
+        self.tenants.iter().for_each(|it| hasher.write(&crate::encode(&(&it.name, it.tenant.settings()))));
         format!("{:016x}", hasher.finish())
     }
 
@@ -35,7 +36,8 @@ impl Config {
         compare("", &old.keys(), &self.keys(), &mut lines);
         for (name, tenant) in self.tenants.changes_since(&old.tenants) {
             let was = old.tenants.get(&name).map(|named| &named.tenant);
-            compare(&format!("tenants.{name}"), &json!(was), &json!(tenant), &mut lines);
+            let [was, is] = [was, tenant.as_ref()].map(|it| json!(it.map(Tenant::settings)));
+            compare(&format!("tenants.{name}"), &was, &is, &mut lines);
         }
         lines
     }

@@ -109,7 +109,7 @@ impl ConfigFile {
             return Err(ConfigError::new("retired", fix));
         }
         retired.sort_unstable();
-        let mark = |address| PublicAddress { address, retired: retired.binary_search(&address).is_ok() };
+        let mark = |address| PublicAddress::new(address, retired.binary_search(&address).is_ok());
         Ok(public.into_iter().map(mark).collect())
     }
 }
@@ -127,7 +127,11 @@ impl From<&Config> for ConfigFile {
             retired: abridge(config.public.iter().filter(|public| public.retired)),
             edge: config.edge.clone(),
             vips: config.vips.clone(),
-            tenants: config.tenants.iter().map(|it| (it.name.clone(), it.tenant.clone())).collect(),
+            tenants: config
+                .tenants
+                .iter()
+                .map(|it| (it.name.clone(), it.tenant.settings().into_owned()))
+                .collect(),
             timeouts: config.timeouts.clone(),
             limits: config.limits.clone(),
             timing: config.timing.clone(),
@@ -144,7 +148,7 @@ impl Config {
         for address in expand("addresses", entries)? {
             match self.public.iter_mut().find(|public| public.address == address) {
                 Some(known) => known.retired = false,
-                None => self.public.push(PublicAddress { address, retired: false }),
+                None => self.public.push(PublicAddress::new(address, false)),
             }
         }
         Ok(())

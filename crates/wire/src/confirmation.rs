@@ -116,6 +116,6 @@ impl Config {
         let known = BTreeSet::from_iter(self.public.iter().map(|it| it.address));
         let added = others.iter().filter(|it| !known.contains(&it.address));
         let room = MAX_PUBLIC_ADDRESSES.saturating_sub(self.public.len());
-        self.public.extend(added.take(room).map(|it| PublicAddress { address: it.address, retired: true }));
+        self.public.extend(added.take(room).map(|it| PublicAddress { retired: true, ..*it }));
     }
 }

@@ -123,6 +123,7 @@ impl Config {
     pub fn validate_format(&self, active: u8) -> Result<(), ConfigError> {
         // Each key since the first tagged format, with the format that brought it, and whether it is set.
         let keys: &[(&str, u8, bool)] = &[
+            ("tenants.*.home_slots", FORMAT_9, self.tenants.iter().any(|it| it.tenant.home_slots.is_some())),
             #[cfg(feature = "next-format")]
             ("limits.rehearsal", 10, !is_default(&self.limits.rehearsal)),
         ];

@@ -71,6 +71,9 @@ struct Settings {
     /// Add a public address that only this tenant uses. It joins the pool if it is new.
     #[arg(long, value_name = "ADDRESS")]
     public: Vec<Ipv4Addr>,
+    /// On how many slots a new tenant's flows lie, if its addresses are new to the pool: 0 for all, or `none` to let the tier choose.
+    #[arg(long, value_name = "COUNT", value_parser = parse_quota)]
+    home_slots: Option<Quota>,
     /// How many public ports it may hold at once, or `none`.
     #[arg(long, value_name = "COUNT", value_parser = parse_quota)]
     max_ports: Option<Quota>,
@@ -149,6 +152,7 @@ impl Settings {
         tenant.routes.extend_from_slice(&self.route);
         let new: Vec<_> = self.public.iter().filter(|it| !tenant.public.contains(it)).collect();
         tenant.public.extend(new);
+        tenant.home_slots = self.home_slots.map_or(tenant.home_slots, |count| count.0);
         tenant.max_ports = self.max_ports.map_or(tenant.max_ports, |quota| quota.0);
         tenant.max_new_flows_per_s =
             self.max_new_flows_per_s.map_or(tenant.max_new_flows_per_s, |quota| quota.0);

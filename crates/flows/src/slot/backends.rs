@@ -114,18 +114,24 @@ impl Slot {
     }
 
     /// Whether a packet is here only because its switch or this worker has missed that a backend's port was added or removed,
-    /// or that a VIP has a port of the pool.
+    /// or that a VIP has a port of the pool or a home.
     pub(super) fn is_missteered(&self, key: &Key, cx: &Context) -> bool {
         let Tuple { source, destination } = self.aliases().real_tuple(key.tuple);
         match key.way {
             Way::FromBackend if is_always_a_service(key.network, source.port()) => false,
-            Way::FromBackend => cx.policy.slot_of_client(destination) != self.id,
+            Way::FromBackend => {
+                cx.policy.slot_of_client(destination, cx.policy.home_of(key.network)) != self.id
+            }
             Way::ToVip => {
-                cx.policy.is_in_pool(destination.ip()) && cx.policy.slot_of_client(source) != self.id
+                (cx.policy.has_homes() || cx.policy.is_in_pool(destination.ip()))
+                    && cx
+                        .policy
+                        .slot_of_client(source, cx.policy.home_of_vip(destination, key.kind.protocol()))
+                        != self.id
             }
             // It was steered as a backend's answer would be.
             Way::FromTenant => {
-                cx.policy.slot_of_client(destination) == self.id
+                cx.policy.slot_of_client(destination, cx.policy.home_of(key.network)) == self.id
                     && cx.policy.slot_of_translated(key) != self.id
                     && !cx.policy.service_ports.contains(key.network, key.kind.protocol(), key.tuple.source)
             }
@@ -158,13 +164,14 @@ impl Slot {
             )
         });
         let is_from_pool = cx.policy.is_in_pool(connection.source.ip());
-        let searches_per_s = HASHES_PER_S / cx.policy.slots().min(RENUMBERED_PORTS);
+        let (home, slots) = (cx.policy.home_of(flow.inside()), cx.policy.slots());
+        let searches_per_s = HASHES_PER_S / home.map_or(slots, |it| it.count(slots)).min(RENUMBERED_PORTS);
         for _ in 0..PORTS_TRIED {
             cx.port_searches.take(cx.now, searches_per_s).then_some(())?;
             // If the client came through the NAT, any port of the pool may be another tenant's.
             let is_free = |client: SocketAddr| client.port() < FIRST_PORT || !is_from_pool;
-            let source =
-                clients.find(|&client| is_free(client) && cx.policy.slot_of_client(client) == self.id)?;
+            let source = clients
+                .find(|&client| is_free(client) && cx.policy.slot_of_client(client, home) == self.id)?;
             let flow = flow.with_port_at_backend(source.port());
             let seen = Key { tuple: Tuple { source: flow.client_at_backend(), ..opening.tuple }, ..opening };
             if self.rival(&flow, None, now_ns, cx).is_none()

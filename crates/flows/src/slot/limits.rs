@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use ferry_wire::SlotId;
 use ferry_wire::config::{VipId, VipProtocol};
 
 use super::Slot;
@@ -113,7 +114,13 @@ impl Slot {
     /// Its part of the VIP's `max_flows`, or else of its default share.
     fn part_of(&self, service: &Service, room: &VipRoom, policy: &Policy) -> Option<u64> {
         let of_default = || Some(default_share(room.per_slot?, self.live_flows().into()));
-        service.max_flows_in(self.id, policy.slots()).or_else(of_default)
+        let (slot, slots) = match policy.home_of(service.network) {
+            Some(home) => {
+                (SlotId(home.index_of(self.id, policy.slots()).unwrap_or(0)), home.count(policy.slots()))
+            }
+            None => (self.id, policy.slots()),
+        };
+        service.max_flows_in(slot, slots).or_else(of_default)
     }
 
     fn held_by(&self, vip: VipId, policy: &Policy) -> u64 {

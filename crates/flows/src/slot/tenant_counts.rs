@@ -25,15 +25,20 @@ impl Slot {
             quotas.used_by_others.extend(found);
         }
         for (tenant, used) in on_own_addresses {
-            let usable = policy.own_addresses(tenant.into()).iter().filter_map(|&it| policy.pool.only(it));
-            let ports: usize = usable.map(|address| policy.pool.numbers(self.id, address).len()).sum();
+            let ports = policy.pool.ports_among(self.id, policy.own_addresses(tenant.into()));
             quotas.count_own_addresses(tenant, (100 * used / ports.max(used)) as u8);
         }
     }
 
     /// Counts at once a slot that has moved here, with 1, or is about to move away, with -1.
     pub fn count_moved_ports(&self, quotas: &mut Quotas, change: i32) {
+        quotas.note_slot(self.id, change > 0);
         self.named_tenants_flows().for_each(|(tenant, _)| quotas.note_moved_port(self.id, tenant, change));
+    }
+
+    /// Of [`Self::ports_used`], those of folded addresses.
+    pub fn folded_ports_used(&self) -> u32 {
+        self.ports.folded_used()
     }
 
     /// Those that hold a public port.

@@ -125,7 +125,7 @@ impl Slot {
 impl Policy {
     /// The slot whose owner tells the NAT log about this port, which need not be one of the pool's.
     pub fn slot_that_lists(&self, port: SocketAddrV4) -> SlotId {
-        self.pool.locate(port).map_or_else(|| self.slot_of_client(port.into()), |(slot, _)| slot)
+        self.pool.locate(port).map_or_else(|| self.slot_of_client(port.into(), None), |(slot, _)| slot)
     }
 }
 

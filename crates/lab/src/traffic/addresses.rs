@@ -19,7 +19,7 @@ fn nth(first: Ipv4Addr, number: u32) -> Ipv4Addr {
 }
 
 pub fn public(number: u32) -> PublicAddress {
-    PublicAddress { address: nth(PUBLIC, number), retired: false }
+    PublicAddress::new(nth(PUBLIC, number), false)
 }
 
 /// A VIP with its first `backends` backends.

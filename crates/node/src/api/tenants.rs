@@ -69,7 +69,10 @@ async fn list_tenants(asker: Asker) -> Answer<Vec<TenantStatus>> {
 )]
 async fn read_tenant(asker: Asker, name: Name) -> Answer<Tenant> {
     let Path(name) = name?;
-    let tenant = ask!(asker, Request::Config => Config)?.tenants.get(&name).map(|it| Json(it.tenant.clone()));
+    let tenant = ask!(asker, Request::Config => Config)?
+        .tenants
+        .get(&name)
+        .map(|it| Json(it.tenant.settings().into_owned()));
     tenant.ok_or_else(|| {
         Failure::new(
             StatusCode::NOT_FOUND,

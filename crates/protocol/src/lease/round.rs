@@ -124,6 +124,32 @@ mod tests {
         assert!((1..500).step_by(37).all(|start_ms| last_requests(start_ms) == last_requests(0)));
     }
 
+    // Known issue: journal/bugs/stretched-round.md
+    #[test]
+    #[should_panic(expected = "its last answer no longer counts")]
+    fn switches_that_join_do_not_put_off_the_next_request_to_another() {
+        let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let (timing, mut directory, mut round) =
+            (Timing::new(&table), Directory::default(), Round::default());
+        let join = |directory: &mut Directory, id| {
+            directory.handle_greeting(
+                SwitchId(id),
+                Incarnation::after(table.version),
+                ([10, 0, 0, 1], id).into(),
+                &table,
+            );
+        };
+        join(&mut directory, 0);
+        round.step(Time::ZERO, &timing, &directory);
+        (1..3).for_each(|id| join(&mut directory, id));
+        let mut now = round.step_at;
+        while round.step(now, &timing, &directory) != [SwitchId(0)] {
+            now = round.step_at;
+        }
+        let counts_for = timing.lease_round() + timing.report() / 2;
+        assert!(now - Time::ZERO < counts_for, "its last answer no longer counts");
+    }
+
     #[test]
     fn every_switch_is_asked_in_time_whatever_the_clocks_say() {
         let clocks: [fn(SwitchId, Time) -> u64; 4] = [

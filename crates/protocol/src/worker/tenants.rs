@@ -69,6 +69,9 @@ impl Life<'_> {
             return;
         }
         cx.quotas.note_part(slots.count() as f64 / f64::from(self.membership.table().config.slots));
+        if cx.policy.has_homes() {
+            cx.quotas.note_slots(slots.owned(), self.membership.table().config.slots);
+        }
         if self.now < census.count_at {
             return;
         }

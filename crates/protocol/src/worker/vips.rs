@@ -209,12 +209,13 @@ impl Life<'_> {
     fn begin_check(&mut self, CheckOrder { backend, tenant, check }: CheckOrder) {
         let (State { vips, egress, cx, slots, .. }, table) = (&mut *self.state, self.membership.table());
         let is_served = |slot| slots.get(slot).is_some_and(|owned| !owned.held);
-        let Some((source, slot, sequence)) = cx.health_check_source(backend.vip.address.ip(), is_served)
+        let (network, target) =
+            (tenant.map_or(Network::BACKENDS, Network::from), check.target(backend.address));
+        let Some((source, slot, sequence)) =
+            cx.health_check_source(backend.vip.address.ip(), network, is_served)
         else {
             return;
         };
-        let (network, target) =
-            (tenant.map_or(Network::BACKENDS, Network::from), check.target(backend.address));
         let ends = (network, target, source);
         if vips.running.contains_key(&ends) {
             return;

@@ -383,7 +383,7 @@ fn a_barrier_pings_copies_count_among_those() {
 fn each_repeat_begins_at_another_address() {
     let mut workers = with_a_mute_next_hop();
     let mut config = workers.tier.cluster.table.config.clone();
-    let public = |host| PublicAddress { address: [203, 0, 113, host].into(), retired: false };
+    let public = |host| PublicAddress::new([203, 0, 113, host].into(), false);
     config.public = [1, 2, 3, 4, 5].map(public).into();
     workers.tier.log(Record::Configured { config: config.into() });
     workers.send_table(A);

@@ -237,7 +237,7 @@ fn barrier_pings_come_from_a_retired_address_only_if_there_is_no_other() {
         let mut workers = Workers::new(ROUTE);
         let mut config = workers.tier.cluster.table.config.clone();
         config.public = [(1, true), (2, second_is_retired)]
-            .map(|(host, retired)| PublicAddress { address: [203, 0, 113, host].into(), retired })
+            .map(|(host, retired)| PublicAddress::new([203, 0, 113, host].into(), retired))
             .into();
         workers.tier.log(Record::Configured { config: config.into() });
         workers.tier.log(Record::Spread);

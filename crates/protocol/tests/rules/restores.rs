@@ -39,7 +39,7 @@ fn an_address_that_was_added_since_the_backup_comes_back_retired_unless_the_back
     let mut lost = ClusterState::new(1, config("")).table;
     lost.config.add_public(&["192.0.2.7".into(), "198.51.100.1".into()]).unwrap();
     let mut pool = backup.config().public.clone();
-    pool.push(PublicAddress { address: added, retired: true });
+    pool.push(PublicAddress::new(added, true));
 
     let mut restored = backup.restore(2, &Predecessor::default(), 0);
     assert!(!restored.takeover.as_ref().unwrap().from.covers(&(&lost).into()));

@@ -1,5 +1,7 @@
 //! A named tenant's quota and counts, through rescales and changes of leader, and what the status says of tenants, VIPs and spares.
 
+mod homes;
+
 use std::net::Ipv4Addr;
 
 use ferry_sim::fault::Harm;
@@ -90,7 +92,10 @@ fn a_tenant_that_has_used_up_its_own_address_is_named_and_its_refusals_are_count
     let mut own = setup.config.public[0];
     own.address = (own.address.to_bits() + 100).into();
     setup.config.public.push(own);
-    let script = &mut with_tenant(setup, Tenant { public: vec![own.address], ..Tenant::default() });
+    let script = &mut with_tenant(
+        setup,
+        Tenant { public: vec![own.address], home_slots: Some(0), ..Tenant::default() },
+    );
     assert_eq!(problem(script.wait(s(2)), "tenant's ports"), None);
     try_in(script, [2047; 12].into_iter());
     let TenantStatus { ports_used, refused, fullest_slot_percent, .. } = acme(script.wait(s(3)));

@@ -23,7 +23,8 @@ impl TenantEdit {
     /// still admit whoever comes from there.
     pub fn applied_to(&self, old: &Config) -> Result<Config, String> {
         let Self { name, tenant, expect } = self;
-        let (was, is) = (old.tenants.get(name).map(|named| &named.tenant), tenant.as_ref());
+        let settings = old.tenants.get(name).map(|named| named.tenant.settings());
+        let (was, is) = (settings.as_deref(), tenant.as_ref());
         match expect {
             _ if was.is_none() && is.is_none() => {
                 return Err(format!("there is no tenant {name:?}; `ferry tenant list` has them"));

@@ -3,7 +3,7 @@
 //! A host belongs to the tenant that has the longest route to it in its VNI. Each tenant gets a [number](TenantId) when it is
 //! added. Packets and flows carry that number inside the tier, and two rules keep tenants apart:
 //!
-//! - No number is used twice. A tenant that is removed and added again, or is given another VNI, is a new tenant.
+//! - No number is used twice. A tenant that is removed and added again, or is given another VNI or [`Home`], is a new tenant.
 //! - A packet [leaves only by a route](crate::routes::Routes::towards) of its flow's own tenant.
 //!
 //! There may be 100,000 routes. So the log and the table carry only the [tenants that change](Changes), and copies of the
@@ -11,6 +11,7 @@
 
 mod change;
 mod edit;
+mod home;
 mod status;
 mod validate;
 
@@ -22,6 +23,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::edit::TenantEdit;
+pub use self::home::{Home, VipHomes};
 pub use self::status::{Counts, Refusals, TenantStatus, Totals, Usage};
 pub use self::validate::validate_changes;
 use crate::config::Route;
@@ -46,6 +48,12 @@ pub struct Tenant {
     /// Addresses of the pool that are kept for this tenant. If it has any, it uses no others.
     #[serde(default, skip_serializing_if = "is_default")]
     pub public: Vec<Ipv4Addr>,
+    /// On how many slots its flows and its addresses' ports lie, where 0 is all. By default the tier chooses. Since format 9.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub home_slots: Option<u32>,
+    /// Which those are, if not all. The leader [settles](crate::Config::settle_homes) it. Since format 9.
+    #[serde(default, skip_serializing_if = "is_default", deserialize_with = "only_from_the_log")]
+    pub home: Option<Home>,
     /// How many public ports its flows may hold at once.
     #[serde(default, skip_serializing_if = "is_default")]
     pub max_ports: Option<u32>,
@@ -68,7 +76,7 @@ pub struct Tenant {
 
 fn only_from_the_log<'de, D: Deserializer<'de>, T: Deserialize<'de>>(from: D) -> Result<T, D::Error> {
     if from.is_human_readable() {
-        return Err(serde::de::Error::custom("`announced` is not a setting; leave it out"));
+        return Err(serde::de::Error::custom("this is not a setting; leave it out"));
     }
     T::deserialize(from)
 }
@@ -146,7 +154,7 @@ impl Tenants {
             all.extend_from_slice(before);
             rest = &after[usize::from(old.is_some())..];
             if let Some(tenant) = tenant {
-                let kept = old.filter(|old| old.tenant.vni == tenant.vni).map(|old| old.id);
+                let kept = old.filter(|old| tenant.continues(&old.tenant)).map(|old| old.id);
                 self.last.0 += u32::from(kept.is_none());
                 all.push(Arc::new(Named {
                     name: name.clone(),
@@ -157,6 +165,19 @@ impl Tenants {
         }
         all.extend_from_slice(rest);
         self.all = all.into();
+    }
+
+    /// Takes the homes of these tenants, and leaves their numbers.
+    fn set_homes(&mut self, changes: &Changes) {
+        let with_home = |named: &Arc<Named>| match changes.get(&named.name) {
+            Some(Some(tenant)) if tenant.home != named.tenant.home => {
+                Arc::new(Named { name: named.name.clone(), id: named.id, tenant: tenant.clone() })
+            }
+            _ => Arc::clone(named),
+        };
+        if !changes.is_empty() {
+            self.all = Vec::from_iter(self.iter().map(with_home)).into();
+        }
     }
 
     /// Each tenant that this does not share with `old`, as it was and as it is. The shared ones are not even read.

@@ -84,6 +84,9 @@ pub struct TenantStatus {
     /// How many of those are retired, and take no new flows.
     #[serde(default)]
     pub retired_addresses: usize,
+    /// On how many slots its flows lie, if it is folded onto a few.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub home_slots: Option<u32>,
     pub ports_used: u64,
     pub max_ports: Option<u32>,
     /// The percentage of its own addresses' ports that it uses in its fullest slot. None if it has no address of its own, or

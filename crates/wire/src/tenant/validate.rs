@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::{HashMap, HashSet};
 
+use super::home::MAX_HOME_SLOTS;
 use super::{Changes, DEFAULT_NAME, MAX_NAME_BYTES, Named, Tenant};
 use crate::config::Route;
 use crate::validate::{Checked, at_most, require, within};
@@ -41,6 +42,7 @@ impl Tenant {
 
     fn validate_settings(&self) -> Checked {
         within("vni", self.vni, 0..=0xFF_FFFF)?;
+        within("home_slots", self.home_slots.unwrap_or(0), 0..=MAX_HOME_SLOTS)?;
         for (index, route) in self.routes.iter().enumerate() {
             Route::from(route.clone())
                 .validate()

@@ -138,7 +138,7 @@ impl VipProtocol {
         if self == other { self } else { Self::Both }
     }
 
-    fn singles(self) -> impl Iterator<Item = Self> {
+    pub fn singles(self) -> impl Iterator<Item = Self> {
         [Self::Tcp, Self::Udp].into_iter().filter(move |&one| self.union(one) == self)
     }
 

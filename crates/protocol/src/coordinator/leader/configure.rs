@@ -18,11 +18,14 @@ const KEPT_CHARACTERS: usize = 200;
 pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> Result<Vec<Record>, String> {
     let cluster = context.cluster;
     let old = cluster.config();
+    let (mut config, format) = (config.clone(), cluster.table.format);
+    let settled = config.validate_format(format).and_then(|()| config.settle_homes(Some(old), format));
+    settled.map_err(|error| error.to_string())?;
     // The tier numbers the tenants. Those that do not change become the very ones that it has, which are quick to compare.
     let tenants = config.tenants.changes_since(&old.tenants);
     let mut with_new_tenants = old.clone();
     with_new_tenants.change_tenants(&tenants);
-    let config = &Config { tenants: with_new_tenants.tenants.clone(), ..config.clone() };
+    let config = &Config { tenants: with_new_tenants.tenants.clone(), ..config };
     let changes_the_rest = *config != with_new_tenants;
     if config == old {
         return Ok(Vec::new());

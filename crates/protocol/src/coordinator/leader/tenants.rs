@@ -124,13 +124,22 @@ impl TenantUsage {
         let at_quota = cluster.table.config.tenants.iter().filter_map(|named| {
             let (quota, sum) = (named.tenant.max_ports?, self.sums.get(&named.id).map_or(0, |it| it.ports));
             let scaled = sum * slots / covered;
-            let is_at_quota = match listed.contains(&(named.id, quota)) && !is_exact {
+            let was_at_quota = listed.contains(&(named.id, quota));
+            let is_at_quota = match was_at_quota && !is_exact {
+                // Any one of its few slots is much of its count, and the others' number says nothing.
+                _ if named.tenant.home.is_some() && !is_exact => was_at_quota,
                 true => sum.max(scaled) >= u64::from(quota) * 3 / 4,
                 false => sum.min(scaled) >= quota.into(),
             };
             is_at_quota.then_some((named.id, quota))
         });
         self.at_quota = at_quota.collect();
+    }
+
+    /// The ports of the tenants that are folded, which no slot's load includes.
+    pub fn folded_ports(&self, cluster: &ClusterState) -> u64 {
+        let folded = cluster.table.config.tenants.iter().filter(|it| it.tenant.home.is_some());
+        folded.filter_map(|it| self.sums.get(&it.id)).map(|it| it.ports).sum()
     }
 
     /// In the order of their names.
@@ -169,6 +178,7 @@ impl TenantUsage {
                 routes: tenant.routes.len(),
                 public: tenant.public.clone(),
                 retired_addresses: tenant.public.iter().filter(|it| retired.contains(it)).count(),
+                home_slots: tenant.home.map(|it| it.count(cluster.table.config.slots)),
                 ports_used: sum.ports,
                 max_ports: tenant.max_ports,
                 fullest_slot_percent: is_counted.then_some(sum.fullest_slot_percent),

@@ -18,6 +18,7 @@ use ferry_wire::config::{
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::tenant::Home;
 use ferry_wire::{NodeId, Time, WorkerId};
 
 use self::former_ports::FormerPorts;
@@ -108,8 +109,19 @@ impl VipWatch {
         let owners = cluster.holdings.keys().filter(|&&owner| cluster.is_member(owner));
         let workers: Vec<_> = owners.map(|owner| owner.worker).collect();
         let mut shares = BTreeMap::<_, Vec<_>>::new();
+        let mut at_home = BTreeMap::new();
         for (check, worker) in config.check_orders().zip(in_turn(&workers, self.rounds)) {
-            shares.entry(worker).or_default().push(check);
+            // A folded tenant's backend answers to a home slot, so their owners take the turns.
+            let worker = match home_of(check.backend.vip, &cluster.table) {
+                None => Some(worker),
+                Some(home) => {
+                    let (owners, turn) =
+                        at_home.entry(home).or_insert_with(|| (owners_of(home, cluster), self.rounds));
+                    *turn += 1;
+                    in_turn(owners, *turn).next()
+                }
+            };
+            worker.into_iter().for_each(|it| shares.entry(it).or_default().push(check.clone()));
         }
         orders.extend(
             shares.into_iter().map(|(worker, checks)| (NodeId::Worker(worker), Order::CheckHealth(checks))),
@@ -194,6 +206,16 @@ impl VipWatch {
     }
 }
 
+fn home_of(vip: VipId, table: &RoutingTable) -> Option<Home> {
+    table.vip_homes.get(&VipId { protocol: vip.protocol.singles().next()?, ..vip }).copied()
+}
+
+/// Those that are alive, sorted.
+fn owners_of(home: Home, cluster: &ClusterState) -> Vec<WorkerId> {
+    let owners = home.slots(cluster.table.config.slots).map(|slot| cluster.table.slots[slot.index()].owner);
+    Vec::from_iter(BTreeSet::from_iter(owners.filter(|&it| cluster.is_member(it)).map(|it| it.worker)))
+}
+
 /// Goes round the instances from turn `first` on, and takes another of an instance's workers at each visit. `workers` are sorted.
 fn in_turn(workers: &[WorkerId], first: usize) -> impl Iterator<Item = WorkerId> {
     let instances: Vec<_> = workers.chunk_by(|a, b| a.instance() == b.instance()).collect();
@@ -273,6 +295,40 @@ mod tests {
                 );
             }
         }
+    }
+
+    #[test]
+    fn a_folded_tenants_backend_is_checked_by_each_owner_of_a_home_slot_in_turn_and_by_no_other() {
+        let file = "slots = 2048
+            vips = [{ address = '192.0.2.1:80', tenant = 'a', health_check = true, backends = [{ address = '10.0.0.2:80' }] }]
+            tenants.a = { vni = 9, public = ['203.0.113.1'] }";
+        let mut config = toml::from_str::<ferry_wire::ConfigFile>(file).unwrap().resolve([1, 2]).unwrap();
+        config.settle_homes(None, ferry_wire::VERSION).unwrap();
+        let home = Vec::from_iter(config.public[1].home.unwrap().slots(2048));
+        let mut cluster = ClusterState::new(0, config);
+        let workers = [0, 1, 2].map(|it| WorkerId::new(InstanceId(it), 0));
+        for (worker, slots) in workers.into_iter().zip([
+            (0..2048).map(ferry_wire::SlotId).collect(),
+            home[..15].into(),
+            home[15..].into(),
+        ]) {
+            let (node, address) = (NodeId::Worker(worker), ([127, 0, 0, 1], 1).into());
+            let applicant = ferry_wire::table::Applicant {
+                nonce: 0,
+                process: 0,
+                address,
+                threads: 1,
+                formats: ferry_wire::FORMATS,
+            };
+            cluster.apply(&Record::Joined { node, applicant }, 0);
+            let successor =
+                ferry_wire::Owner { worker, incarnation: cluster.table.members[&node].incarnation };
+            cluster.apply(&Record::Inherited { epoch: RoutingTable::FIRST_EPOCH, successor, slots }, 0);
+        }
+        let (mut watch, mut orders, mut now) = (VipWatch::default(), Vec::new(), Time::ZERO);
+        (0..4).for_each(|_| now = watch.poll(now, &cluster, &mut orders));
+        let checkers = Vec::from_iter(orders.iter().map(|it| it.0));
+        assert_eq!(checkers, [1, 2, 1, 2].map(|it| NodeId::Worker(workers[it])));
     }
 
     #[test]

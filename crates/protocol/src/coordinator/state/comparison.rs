@@ -82,7 +82,10 @@ impl ClusterState {
         let in_use = BTreeSet::from_iter(theirs.iter().filter(|it| !it.retired).map(|it| it.address));
         let mut config = Config { public: self.config().public.clone(), ..survivor.config.clone() };
         config.add_as_retired(theirs);
-        for PublicAddress { address, retired } in &mut config.public {
+        // One that was added again after the restore may have been given another home than its tenant has there.
+        let homes = BTreeMap::from_iter(theirs.iter().map(|it| (it.address, it.home)));
+        for PublicAddress { address, retired, home } in &mut config.public {
+            *home = homes.get(address).copied().unwrap_or(*home);
             *retired = !in_use.contains(address);
         }
         config

@@ -26,7 +26,7 @@ impl ClusterState {
         let known: BTreeSet<_> =
             wanted.public.iter().map(|public| public.address.into()).chain(vips).collect();
         let added = addresses.iter().filter(|address| !known.contains(&(**address).into()));
-        wanted.public.extend(added.map(|&address| PublicAddress { address, retired: true }));
+        wanted.public.extend(added.map(|&address| PublicAddress::new(address, true)));
         if wanted != *self.config() && self.validate_change(&wanted).is_ok() {
             self.configure(&wanted);
         }

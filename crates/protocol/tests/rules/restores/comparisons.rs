@@ -320,7 +320,7 @@ fn an_address_that_has_joined_the_pool_comes_back_retired_though_the_backup_has_
     edit(&mut lost, |config| config.vips.clear());
     edit(&mut lost, |config| config.add_public(&["198.51.100.1".into()]).map(drop).unwrap());
     let restored = restore(&backup, &lost, Take::Backup).table.config;
-    let retired = PublicAddress { address: "198.51.100.1".parse().unwrap(), retired: true };
+    let retired = PublicAddress::new("198.51.100.1".parse().unwrap(), true);
     assert_eq!((restored.public.last(), &restored.vips), (Some(&retired), &backup.config().vips));
 }
 

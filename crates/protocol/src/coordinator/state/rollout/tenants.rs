@@ -51,7 +51,7 @@ impl ClusterState {
         let Config { tenants, public, .. } = self.config();
         let mut given = BTreeSet::<Ipv4Addr>::new();
         for (name, tenant) in changes.iter().filter_map(|(name, it)| Some((name, it.as_ref()?))) {
-            let was = tenants.get(name).map(|it| &it.tenant).filter(|it| it.vni == tenant.vni);
+            let was = tenants.get(name).map(|it| &it.tenant).filter(|it| tenant.continues(it));
             let kept = BTreeSet::from_iter(was.iter().flat_map(|it| &it.public));
             given.extend(tenant.public.iter().filter(|it| !kept.contains(it)));
         }
@@ -89,7 +89,7 @@ impl ClusterState {
     /// that next hop announced for them.
     fn with_old_next_hops(&self, name: &str, tenant: &Tenant) -> Option<Tenant> {
         let was =
-            self.table.config.tenants.get(name).map(|it| &it.tenant).filter(|it| it.vni == tenant.vni)?;
+            self.table.config.tenants.get(name).map(|it| &it.tenant).filter(|it| tenant.continues(it))?;
         // While its last change waits, the switches may lack its peers.
         let is_waiting = self.config().tenants.get(name).is_none_or(|it| it.tenant != *was);
         let peers = if is_waiting { &[][..] } else { &was.peers };
@@ -145,7 +145,7 @@ impl ClusterState {
     /// The own addresses that a tenant has now and that go to nobody else, if some switch lacks all that it could use instead.
     fn interim_addresses(&self, name: &str, tenant: &Tenant, wanted: &Config) -> Option<Vec<Ipv4Addr>> {
         let Config { tenants, public: pool, .. } = &self.table.config;
-        let was = tenants.get(name).map(|it| &it.tenant).filter(|it| it.vni == tenant.vni)?;
+        let was = tenants.get(name).map(|it| &it.tenant).filter(|it| tenant.continues(it))?;
         let known =
             &pool[..self.rollout.as_ref().map_or(pool.len(), |rollout| rollout.addresses.min(pool.len()))];
         let mut own = tenant.public.iter().map(|&own| known.iter().find(|it| it.address == own));

@@ -1,0 +1,28 @@
++++
+status = "open"
+severity = "low"
+breaks = []
+harm = "refusal"
+summary = "An address or a tenant cannot be folded or unfolded once it is there."
+when = "A tier has over 512 slots. An address that a folded tenant had is to be shared or mixed with others, or an address of the pool is given to a tenant."
+effect = "The first is refused. In the second the tenant is not folded, and gets only a small part of its address's ports."
+remedy = "Give each new tenant an address that is new to the pool, or that a folded tenant had."
++++
+# Nothing is folded or unfolded once it is there
+
+This came with [home slots](../decisions/home-slots.md), and was known when they were designed.
+
+## Cause
+
+A live flow must keep its slot, and a port's hold-downs and streams are noted in the slot that had it. Nothing tells the leader that an address has none of these left.
+
+## A fix to try
+
+An address that is retired could change its home once a count of all slots has found no record on it and no port of it that expects UDP, and no slot of it is in quarantine. The count exists, for [addresses that are handed over](own-address-fragments.md).
+The change must reach every switch before the address is used again, as a new address does. That would let an address go back to the shared pool, and let a new tenant fold one that has drained.
+
+A tenant that has flows needs more: a bitmap of the slots that have been folded, filled in rounds, each of which closes to the tenant the slots in which it has nothing.
+
+## Tests
+
+- Expected to fail: `an_address_that_a_folded_tenant_has_given_up_can_be_shared` in `crates/sim/tests/races/tenants/homes.rs`

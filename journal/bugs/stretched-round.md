@@ -1,0 +1,31 @@
++++
+status = "open"
+severity = "low"
+breaks = []
+harm = "refusal"
+summary = "Switches that join in quick succession can make a healthy switch unready for a moment."
+when = "The number of switches grows twice within one lease, as when a tier starts and switches are added at once."
+effect = "A switch fails its health check for a fraction of a lease, so the router may avoid it. No accepted packet is lost."
+remedy = "None is needed. Add switches a few seconds apart."
++++
+# A round of requests for leases is stretched when switches join
+
+Found by seed 10245500500000000018, when seeds with a folded tenant were added. The tenant has no part in it.
+
+## How it showed
+
+The lease was 0.5 s. Two switches joined at 0.11 s and two more at 0.42 s. A spare worker asked switch 0 at 0.106, 0.313, 0.488 and 0.614 s, where a round takes 0.125 s. The leader told that switch to withdraw from 0.603 to 0.643 s.
+
+## Cause
+
+This is from the transcript and the code. A step of a round lasts its share among the switches that are known when it begins, so a round in which switches join takes longer.
+But a worker says that a switch has answered only if the last answer is at most a round and a quarter old. The switch counts no other request as a sign that its path works, and after a lease without one it reports the path.
+
+## A fix to try
+
+Count a switch as answering while its answer to the last request has come, and is at most two rounds old. That changes the reports of every seed whose switches start one after another, and was not built.
+
+## Tests
+
+- Expected to fail: `switches_that_join_do_not_put_off_the_next_request_to_another` in `crates/protocol/src/lease/round.rs`
+- `a_tenant_that_is_folded_onto_a_few_slots_keeps_every_promise` in `crates/sim/tests/seeds.rs` lets that one seed fail in this one way.

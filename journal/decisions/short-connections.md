@@ -1,0 +1,34 @@
+# A port that closed cleanly may serve its server again sooner
+
+**The problem.** A tenant made 1,000 requests a second to one server, each on a new connection, and 47% were refused with 500 ports in use. Each port rested for two minutes towards that server.
+
+**What must hold.** No late segment may reach the port's next client, and a stock server in TIME-WAIT must accept the new connection. The tier does not rewrite sequence numbers, but it can choose the port to fit the SYN's.
+
+## The options
+
+None but the last was built.
+
+| idea | why not |
+| --- | --- |
+| Reuse any closed port, and trust the windows, as a successor does. | It leaves odds of about one in two billion for each late segment, and [drops the connection's own late ones](../bugs/heir-straggler.md). Half of all SYNs would also be behind the old connection, which only a server that takes a reset in TIME-WAIT gets over. |
+| Keep a queue of closed ports, oldest first. | It is exact, but it is a new list in a move. Without that, a move at full use would refuse everything for a minute. |
+| Keep the closed record for the whole hold-down. | That is the 449 bytes a flow that [hold-downs](hold-down.md) got rid of. |
+| Note the sequence number of every close. | Harborline would pay for 48 million notes that it never uses. |
+| **Note a 32nd of the sequence space, among the hold-downs, only where ports may run short.** | The notes move with no change of format, and an older build carries them unread. |
+
+## Results
+
+On real processes, a Linux client made 90,000 requests to nginx through one address, with a scale and a drain after the ports had all been used once. None was refused. That was one run on a busy machine, and it took 110 s and not 90.
+
+The first version looked at about 60 ports with notes, and tried every sector for each. A unit test at four times the old limit had a refusal at its 134,364th connection, since a port that has had five connections suits only a fifth of SYNs.
+It now searches up to three times. A hint says which sector to look in, which by arithmetic cuts a refusal towards a server that was worn out by resets from 1,900 lookups to 200.
+
+## Cost
+
+Not timed. Each clean close of a translated connection works out the order of its ports, to see whether it needs a note. A note is 18 bytes. A SYN that takes a port early has first looked in vain at about 100 free ones.
+
+## What stands in the way
+
+- The port is the longest rested of a sample, and on a shared address the first three eighths are never taken early.
+- Connections that end by a reset, as many load generators' do, still rest for the whole hold-down.
+- Only Linux was tried as the server.
