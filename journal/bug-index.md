@@ -437,6 +437,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## Tenants
 
 - [arp-stalls-switch](bugs/arp-stalls-switch.md): one tenant's ARP requests delay every other tenant's packets
+- [folded-for-good](bugs/folded-for-good.md) (**open**): Nothing is folded or unfolded once it is there
 - [forced-route-takeover](bugs/forced-route-takeover.md): a named tenant's flows were not ended when a route in `edge.routes` took its hosts
 - [fullest-own-address](bugs/fullest-own-address.md): the fullest slot's figure is too low for a tenant with addresses of its own
 - [neighbour-unpairs](bugs/neighbour-unpairs.md): hosts changed their public address when other addresses came or went
@@ -557,3 +558,4 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
+- [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
