@@ -35,6 +35,8 @@ pub struct Sending {
     catch_ups: u8,
     /// Never, until the first of those begins.
     catch_up_until: Time,
+    /// Since when it has been ready for the hold, and how many packets the worker had processed when it last looked.
+    ready: Option<(Time, u64)>,
     /// When it was offered, and how many packets its slots had had by then.
     offered: (Time, u64),
 }
@@ -93,6 +95,7 @@ impl Sending {
             rescue_passes: 0,
             catch_ups: 0,
             catch_up_until: Time::NEVER,
+            ready: None,
             offered: (party.now, packets(party, &of)),
             of,
         }
@@ -222,7 +225,11 @@ impl Sending {
             // The next sync of the NAT log lets these packets go.
             Stage::Granted | Stage::PreCopying { .. } if !party.unlogged.fit_in_move(&self.of.slots) => {}
             // A catch-up comes only after the grant, so one that has ended is back at that stage.
-            Stage::Granted | Stage::PreCopying { .. } => self.catch_up_or_final_copy(party, part_takes)?,
+            Stage::Granted | Stage::PreCopying { .. } => {
+                if let Verdict::WaitUntil(at) = self.catch_up_or_final_copy(party, part_takes)? {
+                    return Ok(at);
+                }
+            }
             Stage::HandedOver { flows } => {
                 return match self.barrier.before_release(party, &self.of, retries, deadline)? {
                     Verdict::Proceed => Err(End::Release { flows }),
@@ -272,7 +279,7 @@ impl Sending {
             .map_or(Time::NEVER, |since| self.barrier.name_stragglers_at(party, since, self.copy.round_trip))
     }
 
-    fn catch_up_or_final_copy(&mut self, party: &mut Party, part_takes: Duration) -> Result<(), End> {
+    fn catch_up_or_final_copy(&mut self, party: &mut Party, part_takes: Duration) -> Result<Verdict, End> {
         let hold_deadline = party.membership.table().config.timing.hold_deadline;
         self.left_for_hold = self.changed_records(party);
         if self.catch_ups < MAX_CATCH_UPS && self.left_for_hold > party.portions.final_copy_records {
@@ -282,6 +289,8 @@ impl Sending {
         } else if self.export_takes(party, part_takes) > hold_deadline / 2 {
             // The destination needs as long again, so the hold would only pause the slots and then abort.
             return Err(End::Abort(Abort::Deadline));
+        } else if let wait @ Verdict::WaitUntil(_) = self.await_tick(party) {
+            return Ok(wait);
         } else {
             self.hold(party);
             // Nothing leaves until the turn ends, and a long export must not shorten the wait for the barrier pings.
@@ -289,7 +298,16 @@ impl Sending {
                 self.final_copy(party);
             }
         }
-        Ok(())
+        Ok(Verdict::Proceed)
+    }
+
+    /// A worker that reads its packets once a tick begins a hold just after it has. The barrier pings then have all of the tick
+    /// for their way, and are answered about when the slots' next packets come.
+    fn await_tick(&mut self, party: &Party) -> Verdict {
+        let (since, packets) = self.ready.get_or_insert((party.now, party.packets));
+        let has_just_read = std::mem::replace(packets, party.packets) < party.packets && !party.has_backlog;
+        let latest = *since + party.tick * 2;
+        if has_just_read || party.now >= latest { Verdict::Proceed } else { Verdict::WaitUntil(latest) }
     }
 
     /// The point of no return.
