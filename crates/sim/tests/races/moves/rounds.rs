@@ -1,10 +1,11 @@
 //! A large tier moves a large plan in rounds.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use ferry_sim::fault::Harm;
 
-use ferry_sim::{Detail, Setup, Transcript, ms};
+use ferry_sim::{Detail, Setup, Transcript, ms, us};
 use ferry_wire::Time;
 use ferry_wire::api::{Goal, Outcome};
 
@@ -64,4 +65,50 @@ fn the_rounds_go_on_after_the_death_of_the_leader_or_of_a_source() {
         assert_eq!(script.serving().len(), 7);
         script.end();
     }
+}
+
+/// The times between the rounds that plan the scale to eight.
+fn gaps_between_rounds(script: &mut Script) -> Vec<Duration> {
+    assert_eq!(script.begin(Goal::Scale(8)).wait(s(4)).outcome(), Some(Outcome::Complete));
+    let rounds = Vec::from_iter(moments(script, &["log: planned"]).into_keys());
+    script.end();
+    rounds.windows(2).map(|pair| pair[1] - pair[0]).collect()
+}
+
+#[test]
+fn a_round_waits_for_the_moves_of_the_last() {
+    let mut script = tier(50);
+    // The pings of an offer, and then those of a hold, take this long.
+    (0..4).for_each(|source| _ = script.distance(worker(source), ms(24)));
+    script.world.setup.commit = ms(30);
+    let gaps = gaps_between_rounds(&mut script);
+    assert!(gaps.len() >= 5 && gaps[1..].iter().all(|&gap| gap > ms(60)), "{gaps:?}");
+}
+
+#[test]
+fn but_not_for_long_if_one_is_stuck() {
+    let mut script = tier(50);
+    let spares = [4, 5, 6, 7].map(worker);
+    for source in [A, B, C, D] {
+        script.now(&[source], cut(&spares), ms(450));
+    }
+    let gaps = gaps_between_rounds(&mut script);
+    assert!((ms(190)..ms(250)).contains(&gaps[0]), "{gaps:?}");
+}
+
+#[test]
+fn a_plan_that_relieves_an_overloaded_worker_has_no_rounds() {
+    let mut setup = Setup { threads: vec![1; 4], packet_cost: us(100), ..Setup::plain(1024) };
+    setup.config.switches = 25;
+    setup.busy_slots.retain(|slot| slot.0 % 16 == 0);
+    let mut script = Script::with(setup);
+    script.world.surge(Some(us(80)), &[1; 25]);
+    assert_eq!(script.skip(s(2)).begin(Goal::Scale(4)).wait(s(3)).outcome(), Some(Outcome::Complete));
+    let lines = &script.world.transcript.lines;
+    let plans = Vec::from_iter(lines.iter().filter(|(_, line)| line.contains("log: planned")));
+    let first = Vec::from_iter(plans.iter().filter(|(at, _)| *at == plans[0].0));
+    assert!(first.len() >= 3 && plans.len() > first.len(), "{plans:?}");
+    assert!(plans.windows(2).any(|pair| (us(1)..ms(45)).contains(&(pair[1].0 - pair[0].0))), "{plans:?}");
+    script.world.surge(None, &[]);
+    script.wait(s(1)).end();
 }
