@@ -10,6 +10,7 @@ use ferry_wire::Time;
 use ferry_wire::barrier_ping::BarrierPing;
 
 use super::probes::PROBE_EVERY;
+use crate::moves::pause::LAST_TRY;
 
 /// One in so many probes is a pair. A next hop that answers both has answers to spare for other workers.
 const PAIR_EVERY: u32 = 4;
@@ -34,9 +35,8 @@ const OVERDUE_AFTER: Duration = Duration::from_millis(450);
 /// long after them, or after its last answer if that was earlier: a dead one must still be found within 1.5 s.
 const SPENT_FOR: Duration = Duration::from_millis(1300);
 /// The first copies may have been lost. The waits double, so one repeat falls in here: the last that can keep the 50 ms.
+/// It is brought forward to the [`LAST_TRY`], which leaves time for its answer and for the message to the destination.
 pub const LAST_CHANCE: Range<Duration> = Duration::from_millis(24)..Duration::from_millis(48);
-/// That repeat is brought forward to this, which leaves time for its answer and for the message to the destination.
-const LAST_CHANCE_BY: Duration = Duration::from_millis(42);
 /// In a barrier ping's `source`: it is one of the retired addresses. Those may no longer be routed, so they are tried only with
 /// the last copies, and left at the first barrier ping that gets no answer.
 pub const RETIRED: u32 = 1 << 31;
@@ -145,7 +145,7 @@ impl Path {
         let expected = (self.round_trip * 3 / 2).min(longest).max(RETRANSMIT_EACH * self.crowd);
         let least = if self.is_held_up { HELD_UP_AFTER } else { MIN_RETRANSMIT };
         let doubled = match self.is_urgent && self.unanswered_for < LAST_CHANCE.start {
-            true => self.unanswered_for.min(LAST_CHANCE_BY - self.unanswered_for),
+            true => self.unanswered_for.min(LAST_TRY - self.unanswered_for),
             false => self.unanswered_for,
         };
         expected.max(doubled).clamp(least, MAX_RETRANSMIT)
@@ -257,7 +257,7 @@ mod tests {
             while path.unanswered_for < LAST_CHANCE.start {
                 path.unanswered_for += path.timeout();
             }
-            assert!(path.unanswered_for <= LAST_CHANCE_BY, "with a round trip of {round_trip:?}");
+            assert!(path.unanswered_for <= LAST_TRY, "with a round trip of {round_trip:?}");
         }
     }
 
