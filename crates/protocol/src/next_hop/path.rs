@@ -10,7 +10,7 @@ use ferry_wire::Time;
 use ferry_wire::barrier_ping::BarrierPing;
 
 use super::probes::PROBE_EVERY;
-use crate::moves::pause::LAST_TRY;
+use crate::pause::LAST_TRY;
 
 /// One in so many probes is a pair. A next hop that answers both has answers to spare for other workers.
 const PAIR_EVERY: u32 = 4;

@@ -18,7 +18,7 @@ const fn hundredths(count: u32) -> Duration {
     Duration::from_micros(BUDGET.as_micros() as u64 / 100 * count as u64)
 }
 
-/// The destination must have heard of the [stragglers](super::stragglers) by the deadline, and have said so. Most holds are over
+/// The destination must have heard of late next hops by the deadline, and have said so. Most holds are over
 /// sooner than this, so it is told this far into the hold, which leaves the rest for either party to wait for a core.
 /// One that is far is told so soon that this much is to spare.
 pub const TIME_TO_AGREE: Duration = hundredths(10);
