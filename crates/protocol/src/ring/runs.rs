@@ -12,6 +12,7 @@ const LABEL_WORDS: usize = ENTRY_BYTES / WORD_BYTES;
 /// A short packet is stored as two stretches of this many words, which may overlap, and its last word. That takes no loop,
 /// whose end could not be predicted.
 const HALF_WORDS: usize = 4;
+const SHORT_ENTRY_WORDS: usize = LABEL_WORDS + 2 * HALF_WORDS + 1;
 
 /// The runs of a ring, which wrap around its end.
 #[derive(Clone, Copy)]
@@ -87,18 +88,20 @@ impl<'a> Runs<'a> {
     #[inline(always)]
     pub fn write_entry(self, at: Position, label: Label, packet: &[u8]) -> Position {
         let (header, words) = (label.entry_header(packet.len()), packet.len().div_ceil(WORD_BYTES));
-        if (HALF_WORDS + 1..=2 * HALF_WORDS + 1).contains(&words)
-            && let Some(room) = self.words.get(self.index(at)..self.index(at) + LABEL_WORDS + words)
+        let second = words.wrapping_sub(HALF_WORDS + 1);
+        if second <= HALF_WORDS
+            && let Some(room) = self.words[self.index(at)..].first_chunk::<SHORT_ENTRY_WORDS>()
+            && let whole = packet.as_chunks().0
+            && let Some(second_half) = whole.get(second..second + HALF_WORDS)
         {
-            let ((for_label, room), whole) = (room.split_at(LABEL_WORDS), packet.as_chunks().0);
+            let (for_label, room) = room.split_at(LABEL_WORDS);
             store_by_words(for_label, &header);
-            for first in [0, words - 1 - HALF_WORDS] {
-                store_by_words(&room[first..][..HALF_WORDS], &whole[first..][..HALF_WORDS]);
-            }
-            store_by_words(&room[words - 1..], &[last_word(packet)]);
+            store_by_words(room, &whole[..HALF_WORDS]);
+            store_by_words(&room[second..][..HALF_WORDS], second_half);
+            room[second + HALF_WORDS].store(u64::from_ne_bytes(last_word(packet)), Ordering::Relaxed);
         } else {
             (0..).zip(header).for_each(|(word, bytes)| self.store(at.after(word), bytes));
-            self.write_packet(at.after(LABEL_WORDS as u64), packet);
+            Self::write_packet(self.words, self.copies, at.after(LABEL_WORDS as u64), packet);
         }
         at.after((LABEL_WORDS + words) as u64)
     }
@@ -108,14 +111,15 @@ impl<'a> Runs<'a> {
         self.word(at).store(u64::from_ne_bytes(bytes), Ordering::Relaxed);
     }
 
+    /// It takes the fields apart, or the caller would store them for every packet.
     #[inline(never)]
-    fn write_packet(self, start: Position, packet: &[u8]) {
-        let (mut whole, rest) = packet.as_chunks();
+    fn write_packet(words: &'a [AtomicU64], copies: &'static Copies, start: Position, packet: &[u8]) {
+        let (runs, (mut whole, rest)) = (Self { words, copies }, packet.as_chunks());
         if !rest.is_empty() {
-            self.store(start.after(whole.len() as u64), last_word(packet));
+            runs.store(start.after(whole.len() as u64), last_word(packet));
         }
-        for words in self.stretch(start, whole.len()) {
-            (self.copies.store)(words, whole);
+        for words in runs.stretch(start, whole.len()) {
+            (copies.store)(words, whole);
             whole = &whole[words.len()..];
         }
     }

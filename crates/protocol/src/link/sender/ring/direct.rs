@@ -20,6 +20,12 @@ impl Link {
         prefetch::whole(&self.ring);
     }
 
+    /// The beginnings of both its memories.
+    #[inline]
+    pub fn prefetch_ring(&self) {
+        self.ring.iter().for_each(|ring| ring.writer.prefetch_headers());
+    }
+
     /// Where so many more bytes of entries are likely to be stored.
     #[inline]
     pub fn prefetch_room_for(&self, bytes: usize) {
