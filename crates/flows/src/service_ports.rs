@@ -73,6 +73,11 @@ impl ServicePorts {
         is_listed | is_always_a_service(network, source.port())
     }
 
+    /// Whether any port of IPv4 is listed.
+    pub fn lists_ipv4(&self) -> bool {
+        !self.places.is_empty()
+    }
+
     pub fn contains_ipv6(&self, network: Network, protocol: Protocol, source: SocketAddr) -> bool {
         is_always_a_service(network, source.port()) || self.roles.contains_key(&(network, protocol, source))
     }

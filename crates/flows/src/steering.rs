@@ -1,12 +1,14 @@
 //! A switch's fast path: the slots of many ordinary packets at once.
 //!
 //! [`Policy::steering`] takes any packet, and branches on its direction and its protocol, which come in no order that a
-//! processor can predict. This takes only sound TCP and UDP in IPv4 without options, has no such branch, and hashes
-//! a whole batch with vector instructions. Every other packet is left to [`Policy::steering`], which must give the same slots.
+//! processor can predict. This takes only IPv4 without options, and has no such branch. It copies each packet's headers into
+//! columns, and then checks and hashes eight packets at a time with vector instructions. Whatever is not sound TCP or UDP
+//! between routable addresses is left to [`Policy::steering`], which must give the same slots for the rest.
 
 use std::hint::select_unpredictable;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
+use ferry_wire::config::FIRST_PORT;
 use ferry_wire::packet::tcp::{self, Flags};
 use ferry_wire::packet::{Protocol, ipv4, udp};
 use ferry_wire::{Network, SlotId, TenantId};
@@ -14,93 +16,22 @@ use multiversion::multiversion;
 use zerocopy::FromBytes;
 
 use crate::Policy;
-use crate::lookup::{port_key, port_tuple};
-use crate::record::Way;
+use crate::lookup::port_key;
+use crate::record::{Tuple, Way};
+use crate::service_ports::is_always_a_service;
 
 /// IPv4, with a header of five words.
 const NO_OPTIONS: u8 = 0x45;
+const IP_BYTES: u32 = size_of::<ipv4::Header>() as u32;
+/// An ordinary packet has room for TCP's header, whatever its protocol.
+const HEADER_BYTES: usize = size_of::<ipv4::Header>() + size_of::<tcp::Header>();
 /// SipHash ends its input with the length in bytes: of a client's address and port, or of a protocol and two such ends.
 const CLIENT: u64 = 6 << 56;
 const CONNECTION: u64 = 13 << 56;
-/// The widest vector has this many words.
+/// So many packets are worked on at once.
 const LANES: usize = 8;
-
-/// What decides the slot of an ordinary packet.
-#[derive(Clone, Copy)]
-pub struct Ordinary {
-    pub source: Ipv4Addr,
-    is_to_public_port: bool,
-    /// The input of the hash. A client's has only the second block, and for a public port that is the port.
-    blocks: [u64; 2],
-}
-
-/// Ordinary packets whose slots are yet to be worked out.
-pub struct SlotBatch {
-    hash_key: [u64; 2],
-    count: usize,
-    /// The caller's number for each.
-    tags: [u16; Self::PACKETS],
-    blocks: [[u64; Self::PACKETS]; 2],
-    slots: [u32; Self::PACKETS],
-    /// A bit for each packet for a public port. Its slot is that port's, whatever its hash.
-    to_public_ports: u32,
-}
-
-impl Policy {
-    /// None unless the packet is sound TCP or UDP between two routable addresses, `from` needs no route to say whose it is,
-    /// and it is not for a folded tenant's VIP.
-    #[inline(always)]
-    pub fn read_ordinary(&self, from: Network, packet: &[u8]) -> Option<Ordinary> {
-        let (ip, payload) = ipv4::Header::ref_from_prefix(packet).ok()?;
-        let payload_bytes = usize::from(ip.total_bytes.get()).wrapping_sub(size_of::<ipv4::Header>());
-        let is_sound = (ip.version_and_words == NO_OPTIONS)
-            & (payload_bytes <= payload.len())
-            & ip.checksum_is_right(&[])
-            & !ip.is_fragment()
-            & is_sound_transport(ip.protocol, payload, payload_bytes)?;
-        if !is_sound
-            || ipv4::is_martian(ip.source())
-            || ipv4::is_martian(ip.destination())
-            || from.0 >= self.first_routed_network()
-        {
-            return None;
-        }
-        let tuple = port_tuple(ip, payload).ok()?;
-        let protocol = select_unpredictable(ip.protocol == Protocol::Udp as u8, Protocol::Udp, Protocol::Tcp);
-        let way = port_key(from, protocol, tuple, self).way;
-        if self.home_of_vip(tuple.destination, protocol).is_some() {
-            return None;
-        }
-        let [source, destination] = [tuple.source, tuple.destination].map(word_of);
-        let client = select_unpredictable(way == Way::ToVip, source, destination) | CLIENT;
-        let blocks = [
-            u64::from(ip.protocol) | source << 8 | destination << 56,
-            select_unpredictable(way == Way::FromTenant, destination >> 8 | CONNECTION, client),
-        ];
-        Some(Ordinary { source: ip.source(), is_to_public_port: way == Way::ToPublic, blocks })
-    }
-
-    /// Where tenants have names, only a route says whose a packet is. As one comparison, that takes no branch on the side.
-    #[inline(always)]
-    fn first_routed_network(&self) -> u32 {
-        select_unpredictable(self.routes.has_named_tenants(), Network::from(TenantId::DEFAULT).0, u32::MAX)
-    }
-}
-
-/// Reads the payload as both protocols. It has so many `bytes`, and then any padding. None if it is too short for that.
-#[inline(always)]
-fn is_sound_transport(protocol: u8, payload: &[u8], bytes: usize) -> Option<bool> {
-    let (tcp, _) = tcp::Header::ref_from_prefix(payload).ok()?;
-    let (udp, _) = udp::Header::ref_from_prefix(payload).ok()?;
-    let is_tcp = protocol == Protocol::Tcp as u8;
-    let (least, stated) = select_unpredictable(
-        is_tcp,
-        (size_of::<tcp::Header>(), usize::from(tcp.data_offset >> 4) * 4),
-        (size_of::<udp::Header>(), usize::from(udp.total_bytes.get())),
-    );
-    let is_known = is_tcp & (USUAL_FLAGS >> (tcp.flags.0 % 32) & 1 == 1) | (protocol == Protocol::Udp as u8);
-    Some(is_known & (least <= stated) & (stated <= bytes))
-}
+/// Takes the place of the way, and then of the slot, of a packet that is left to the general path.
+const UNUSUAL: u32 = u32::MAX;
 
 /// A bit for each usual combination of the five lowest flags.
 const USUAL_FLAGS: u32 = {
@@ -109,74 +40,253 @@ const USUAL_FLAGS: u32 = {
     1 << syn | 1 << rst | beside_ack << ack
 };
 
+/// A packet that looks ordinary at first sight. It is no fragment and no ICMP, so it speaks for its own source.
+#[derive(Clone, Copy)]
+pub struct Ordinary<'a> {
+    from: Network,
+    headers: &'a [u8; HEADER_BYTES],
+    bytes: usize,
+}
+
+/// Ordinary packets whose slots are yet to be worked out.
+pub struct SlotBatch {
+    hash_key: [u64; 2],
+    count: usize,
+    /// The caller's number for each.
+    tags: [u16; Self::PACKETS],
+    columns: Columns,
+    ways: Column,
+    slots: Column,
+}
+
+/// A word of each packet. The compiler turns a loop over these into vector instructions.
+type Column = [u32; SlotBatch::PACKETS];
+
+/// Words of the headers have their first byte lowest, as SipHash reads them.
+#[derive(Default)]
+struct Columns {
+    ip: [Column; 5],
+    ports: Column,
+    /// The word that has UDP's length, and the one that has TCP's data offset and flags.
+    udp: Column,
+    tcp: Column,
+    /// With any padding.
+    bytes: Column,
+    from: Column,
+}
+
+impl Policy {
+    /// None if the packet needs more than [`SlotBatch`] knows, or a route to say whose it is.
+    #[inline(always)]
+    pub fn read_ordinary<'a>(&self, from: Network, packet: &'a [u8]) -> Option<Ordinary<'a>> {
+        let headers = packet.first_chunk()?;
+        let (ip, _) = ipv4::Header::ref_from_prefix(headers).ok()?;
+        let is_ordinary = ip.version_and_words == NO_OPTIONS
+            && !ip.is_fragment()
+            && ip.protocol != Protocol::Icmp as u8
+            && from.0 < self.first_routed_network();
+        is_ordinary.then_some(Ordinary { from, headers, bytes: packet.len() })
+    }
+
+    /// Where tenants have names, only a route says whose a packet is. As one comparison, that takes no branch on the side.
+    #[inline(always)]
+    fn first_routed_network(&self) -> u32 {
+        select_unpredictable(self.routes.has_named_tenants(), Network::from(TenantId::DEFAULT).0, u32::MAX)
+    }
+
+    /// The pool's first address and how many it has, if that is all that a packet's way depends on.
+    fn plain_pool(&self) -> Option<(u32, u32)> {
+        self.pool.only_run().filter(|_| !self.service_ports.lists_ipv4() && !self.has_folded_vips())
+    }
+}
+
+impl Ordinary<'_> {
+    #[inline(always)]
+    fn word(self, index: usize) -> u32 {
+        u32::from_le_bytes(self.headers.as_chunks().0[index])
+    }
+
+    #[inline(always)]
+    pub fn source(self) -> Ipv4Addr {
+        address_of(self.word(3))
+    }
+}
+
 impl SlotBatch {
     /// The most that it holds.
     pub const PACKETS: usize = 32;
 
     /// The key is the configuration's `hash_key`.
+    #[inline]
     pub fn new(hash_key: [u64; 2]) -> Self {
-        let (tags, blocks, slots) = Default::default();
-        Self { hash_key, count: 0, tags, blocks, slots, to_public_ports: 0 }
+        let (tags, columns, ways, slots) = Default::default();
+        Self { hash_key, count: 0, tags, columns, ways, slots }
     }
 
     /// Panics if the batch is full.
     #[inline(always)]
     pub fn push(&mut self, tag: u16, packet: Ordinary) {
-        let position = self.count;
-        self.tags[position] = tag;
-        [self.blocks[0][position], self.blocks[1][position]] = packet.blocks;
-        self.to_public_ports |= u32::from(packet.is_to_public_port) << position;
-        self.count = position + 1;
+        let (Columns { ip, ports, udp, tcp, bytes, from }, lane) = (&mut self.columns, self.count);
+        self.tags[lane] = tag;
+        ip.iter_mut().enumerate().for_each(|(word, column)| column[lane] = packet.word(word));
+        [ports[lane], udp[lane], tcp[lane]] = [packet.word(5), packet.word(6), packet.word(8)];
+        (bytes[lane], from[lane]) = (packet.bytes as u32, packet.from.0);
+        self.count = lane + 1;
     }
 
-    /// Empties the batch, and gives each packet's tag and slot.
+    /// Empties the batch, and gives each packet's tag and slot. One that is left to the general path has none.
     #[inline]
-    pub fn take_slots(&mut self, policy: &Policy) -> impl Iterator<Item = (u16, SlotId)> + Clone {
-        let count = std::mem::take(&mut self.count);
-        hash_to_slots(
-            self.hash_key,
-            &self.blocks,
-            policy.slots(),
-            &mut self.slots[..count.next_multiple_of(LANES)],
-        );
-        while self.to_public_ports != 0 {
-            let position = self.to_public_ports.trailing_zeros() as usize;
-            self.to_public_ports &= self.to_public_ports - 1;
-            if let Some((slot, _)) = policy.pool.locate(end_of(self.blocks[1][position])) {
-                self.slots[position] = slot.0;
-            }
+    pub fn take_slots(&mut self, policy: &Policy) -> impl Iterator<Item = (u16, Option<SlotId>)> + Clone {
+        let (count, pool) = (std::mem::take(&mut self.count), policy.plain_pool());
+        find_ways(&self.columns, count, pool.unwrap_or_default(), &mut self.ways);
+        if pool.is_none() {
+            self.correct_ways(count, policy);
         }
-        self.tags[..count].iter().zip(&self.slots).map(|(&tag, &slot)| (tag, SlotId(slot)))
+        let mut to_public_ports =
+            hash_to_slots(self.hash_key, (&self.columns, &self.ways), count, policy.slots(), &mut self.slots);
+        // The slot of such a packet is its port's, whatever its hash.
+        to_public_ports &= !u32::MAX.unbounded_shl(count as u32);
+        while to_public_ports != 0 {
+            let lane = to_public_ports.trailing_zeros() as usize;
+            to_public_ports &= to_public_ports - 1;
+            let located = policy.pool.locate(self.columns.tuple(lane).destination);
+            self.slots[lane] = located.map_or(UNUSUAL, |(slot, _)| slot.0);
+        }
+        let slots = self.slots.iter().map(|&slot| (slot != UNUSUAL).then_some(SlotId(slot)));
+        self.tags[..count].iter().copied().zip(slots)
+    }
+
+    /// For a policy whose ways take lookups. A packet for a folded tenant's VIP is left to the general path.
+    #[inline(never)]
+    fn correct_ways(&mut self, count: usize, policy: &Policy) {
+        for (lane, way) in self.ways.iter_mut().enumerate().take(count).filter(|(_, way)| **way != UNUSUAL) {
+            let is_udp = self.columns.protocol(lane) == Protocol::Udp as u32;
+            let protocol = select_unpredictable(is_udp, Protocol::Udp, Protocol::Tcp);
+            let (from, tuple) = (Network(self.columns.from[lane]), self.columns.tuple(lane));
+            *way = match policy.home_of_vip(tuple.destination, protocol) {
+                Some(_) => UNUSUAL,
+                None => port_key(from, protocol, tuple, policy).way as u32,
+            };
+        }
     }
 }
 
-/// The six bytes of an address and a port in network order, as SipHash reads them.
-#[inline(always)]
-fn word_of(end: SocketAddrV4) -> u64 {
-    u64::from(end.ip().to_bits().swap_bytes()) | u64::from(end.port().swap_bytes()) << 32
+impl Columns {
+    #[inline(always)]
+    fn protocol(&self, lane: usize) -> u32 {
+        self.ip[2][lane] >> 8 & 0xFF
+    }
+
+    #[inline(always)]
+    fn tuple(&self, lane: usize) -> Tuple {
+        let ports = self.ports[lane].swap_bytes();
+        Tuple {
+            source: SocketAddrV4::new(address_of(self.ip[3][lane]), (ports >> 16) as u16),
+            destination: SocketAddrV4::new(address_of(self.ip[4][lane]), ports as u16),
+        }
+    }
+
+    /// What a word of the IP header adds to its checksum.
+    #[inline(always)]
+    fn halves(&self, word: usize, lane: usize) -> u32 {
+        (self.ip[word][lane] & 0xFFFF) + (self.ip[word][lane] >> 16)
+    }
+
+    /// Reads the payload as both protocols. A loop or an iterator here would keep the compiler from using vectors.
+    #[inline(always)]
+    fn is_sound(&self, lane: usize) -> bool {
+        let sum = self.halves(0, lane)
+            + self.halves(1, lane)
+            + self.halves(2, lane)
+            + self.halves(3, lane)
+            + self.halves(4, lane);
+        let total_bytes = self.ip[0][lane].swap_bytes() & 0xFFFF;
+        let is_tcp = self.protocol(lane) == Protocol::Tcp as u32;
+        let is_udp = self.protocol(lane) == Protocol::Udp as u32;
+        let least =
+            select_unpredictable(is_tcp, size_of::<tcp::Header>() as u32, size_of::<udp::Header>() as u32);
+        let stated =
+            select_unpredictable(is_tcp, (self.tcp[lane] & 0xF0) >> 2, self.udp[lane].swap_bytes() >> 16);
+        let has_usual_flags = USUAL_FLAGS >> (self.tcp[lane] >> 8 & 31) & 1 == 1;
+        ((sum & 0xFFFF) + (sum >> 16) == 0xFFFF)
+            & (is_tcp & has_usual_flags | is_udp)
+            & (least <= stated)
+            & (IP_BYTES + stated <= total_bytes)
+            & (total_bytes <= self.bytes[lane])
+            & !ipv4::is_martian(address_of(self.ip[3][lane]))
+            & !ipv4::is_martian(address_of(self.ip[4][lane]))
+    }
 }
 
 #[inline(always)]
-fn end_of(word: u64) -> SocketAddrV4 {
-    SocketAddrV4::new((word as u32).swap_bytes().into(), ((word >> 32) as u16).swap_bytes())
+fn address_of(word: u32) -> Ipv4Addr {
+    Ipv4Addr::from_bits(word.swap_bytes())
 }
 
-/// A word of each of several hashes. The compiler turns operations on these into vector instructions.
-type Lanes = [u64; LANES];
+/// Goes over whole vectors, as many as have so many packets.
+#[inline(always)]
+fn for_lanes(count: usize, mut work: impl FnMut(usize)) {
+    for vector in 0..count.div_ceil(LANES).min(SlotBatch::PACKETS / LANES) {
+        for lane in 0..LANES {
+            work(vector * LANES + lane);
+        }
+    }
+}
 
-/// SipHash-1-3, scaled to the `count` of slots. No library hashes several messages at once, so it is written out here.
+/// Checks each packet, and gives it the way that [`port_key`] would under a [plain pool](Policy::plain_pool).
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512vbmi2", "x86_64+avx2"))]
-fn hash_to_slots(key: [u64; 2], blocks: &[[u64; SlotBatch::PACKETS]; 2], count: u32, slots: &mut [u32]) {
+fn find_ways(columns: &Columns, count: usize, pool: (u32, u32), ways: &mut Column) {
+    let choose =
+        |is_first, first: Way, second: Way| select_unpredictable(is_first, first as u32, second as u32);
+    for_lanes(
+        count,
+        #[inline(always)]
+        |lane| {
+            let (from, ports) = (Network(columns.from[lane]), columns.ports[lane].swap_bytes());
+            let is_public = (columns.ip[4][lane].swap_bytes().wrapping_sub(pool.0) < pool.1)
+                & (ports & 0xFFFF >= u32::from(FIRST_PORT));
+            let from_outside = choose(is_public, Way::ToPublic, Way::ToVip);
+            let from_inside =
+                choose(is_always_a_service(from, (ports >> 16) as u16), Way::FromBackend, Way::FromTenant);
+            let if_sound = select_unpredictable(from == Network::OUTSIDE, from_outside, from_inside);
+            ways[lane] = select_unpredictable(columns.is_sound(lane), if_sound, UNUSUAL);
+        },
+    );
+}
+
+/// SipHash-1-3, scaled to the number of slots. No library hashes several messages at once, so it is written out here.
+/// Returns a bit for each lane whose packet is for a public port.
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512vbmi2", "x86_64+avx2"))]
+fn hash_to_slots(
+    key: [u64; 2],
+    packets: (&Columns, &Column),
+    count: usize,
+    all_slots: u32,
+    slots: &mut Column,
+) -> u32 {
     let constants = [*b"somepseu", *b"dorandom", *b"lygenera", *b"tedbytes"].map(u64::from_be_bytes);
     let start = [constants[0] ^ key[0], constants[1] ^ key[1], constants[2] ^ key[0], constants[3] ^ key[1]];
-    let [firsts, lasts]: [&[Lanes]; 2] = [blocks[0].as_chunks().0, blocks[1].as_chunks().0];
-    for ((slots, firsts), lasts) in slots.as_chunks_mut::<LANES>().0.iter_mut().zip(firsts).zip(lasts) {
-        for lane in 0..LANES {
-            let (hash, count) = (sip_hash(start, firsts[lane], lasts[lane]), u64::from(count));
+    let ((columns, ways), all_slots) = (packets, u64::from(all_slots));
+    for_lanes(
+        count,
+        #[inline(always)]
+        |lane| {
+            let (ports, way) = (u64::from(columns.ports[lane]), ways[lane]);
+            let source = u64::from(columns.ip[3][lane]) | (ports & 0xFFFF) << 32;
+            let destination = u64::from(columns.ip[4][lane]) | (ports >> 16) << 32;
+            // A client's input has only the second block.
+            let client = select_unpredictable(way == Way::ToVip as u32, source, destination) | CLIENT;
+            let first = u64::from(columns.protocol(lane)) | source << 8 | destination << 56;
+            let last =
+                select_unpredictable(way == Way::FromTenant as u32, destination >> 8 | CONNECTION, client);
+            let hash = sip_hash(start, first, last);
             // The same as `hash::scale`. Vectors multiply only halves of words.
-            slots[lane] = (((hash >> 32) * count + ((u64::from(hash as u32) * count) >> 32)) >> 32) as u32;
-        }
-    }
+            let scaled =
+                (((hash >> 32) * all_slots + ((u64::from(hash as u32) * all_slots) >> 32)) >> 32) as u32;
+            slots[lane] = select_unpredictable(way == UNUSUAL, UNUSUAL, scaled);
+        },
+    );
+    (0..).zip(ways).fold(0, |bits, (lane, &way)| bits | u32::from(way == Way::ToPublic as u32) << lane)
 }
 
 #[inline(always)]
@@ -211,12 +321,16 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::Discard;
 
     const PUBLIC: Ipv4Addr = Ipv4Addr::new(198, 18, 0, 1);
     const BACKEND: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 2);
     /// The VIP has a port of the pool, and its backend one that a client could have.
     const CONFIG: &str = "public = ['198.18.0.1']
         vips = [{ address = '198.18.0.1:8080', backends = [{ address = '10.0.0.2:50000' }] }]";
+    /// With these no lookup is needed, and the ways are worked out by vectors too.
+    const PLAIN_CONFIG: &str = "public = ['198.18.0.1']
+        vips = [{ address = '203.0.113.1:8080', backends = [{ address = '10.0.0.2:80' }] }]";
     const TENANT: &str = "[tenants.acme]
         vni = 5001
         routes = [{ prefix = '10.0.0.0/24', via = ['192.0.2.7:4789'], mac = '02:00:00:00:00:07' }]";
@@ -225,10 +339,11 @@ mod tests {
         fn any_table()(
             key in any::<[u64; 2]>(),
             slots in 1..200_000_u32,
+            config in prop::sample::select(&[CONFIG, PLAIN_CONFIG][..]),
             tenant in prop::sample::select(&["", TENANT][..]),
             is_port_held in any::<bool>(),
         ) -> RoutingTable {
-            let file: ConfigFile = toml::from_str(&format!("{CONFIG}\n{tenant}")).unwrap();
+            let file: ConfigFile = toml::from_str(&format!("{config}\n{tenant}")).unwrap();
             let mut table = RoutingTable::new(0, file.resolve(key).unwrap());
             table.config.slots = slots;
             table.held_ports.extend(is_port_held.then_some(SocketAddrV4::new(PUBLIC, 8080)));
@@ -254,6 +369,32 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_tables_of_these_tests_take_both_ways() {
+        let is_plain = |config| {
+            let file: ConfigFile = toml::from_str(config).unwrap();
+            Policy::of(&RoutingTable::new(0, file.resolve([1, 2]).unwrap())).plain_pool().is_some()
+        };
+        assert_eq!([CONFIG, PLAIN_CONFIG].map(is_plain), [false, true]);
+    }
+
+    #[test]
+    fn a_packet_from_or_to_a_martian_address_is_left_to_the_general_path() {
+        let file: ConfigFile = toml::from_str(PLAIN_CONFIG).unwrap();
+        let table = RoutingTable::new(0, file.resolve([1, 2]).unwrap());
+        let (policy, mut batch) = (Policy::of(&table), SlotBatch::new([1, 2]));
+        let martians = [[0, 1, 2, 3], [127, 0, 0, 1], [169, 254, 0, 1], [224, 0, 0, 1], [255; 4]];
+        for address in martians.into_iter().chain([[1; 4], [169, 253, 0, 1], [223, 255, 255, 255]]) {
+            for (source, destination) in [(address, [9; 4]), ([9; 4], address)] {
+                let mut packet = Vec::new();
+                PacketBuilder::ipv4(source, destination, 9).udp(1, 2).write(&mut packet, &[7; 12]).unwrap();
+                batch.push(0, policy.read_ordinary(Network::OUTSIDE, &packet).unwrap());
+                let (_, slot) = batch.take_slots(&policy).next().unwrap();
+                assert_eq!(slot.is_none(), martians.contains(&address), "{address:?}");
+            }
+        }
+    }
+
     proptest! {
         #[test]
         fn a_batch_gets_the_slots_that_its_packets_get_alone(
@@ -272,7 +413,7 @@ mod tests {
                 prop_assert_eq!(slots.len(), packets.len());
                 for (tag, slot) in slots {
                     let (from, packet) = &packets[usize::from(tag)];
-                    prop_assert_eq!(policy.steer(*from, packet), Ok(slot));
+                    prop_assert_eq!(policy.steer(*from, packet).ok(), Some(slot.unwrap()));
                 }
             }
         }
@@ -298,7 +439,14 @@ mod tests {
                 if let Some(ordinary) = policy.read_ordinary(from, &packet) {
                     batch.push(0, ordinary);
                     let general = policy.steering(from, vni, &packet).map(|it| (it.slot, it.is_flowless));
-                    prop_assert_eq!(general, Ok((batch.take_slots(&policy).next().unwrap().1, false)));
+                    let source = ipv4::Header::ref_from_prefix(&packet).unwrap().0.source();
+                    prop_assert_eq!(ordinary.source(), source);
+                    // What a switch must do with these depends on their peer, and on more than their first address.
+                    prop_assert!(!matches!(general, Err(Discard::Fragment | Discard::NotIpv4)));
+                    prop_assert!(policy.steering(from, vni, &packet).ok().is_none_or(|it| it.source == source));
+                    if let Some(slot) = batch.take_slots(&policy).next().unwrap().1 {
+                        prop_assert_eq!(general, Ok((slot, false)));
+                    }
                 }
             }
         }

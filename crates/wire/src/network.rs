@@ -57,7 +57,9 @@ impl From<TenantId> for Network {
 impl From<Side> for Network {
     #[inline]
     fn from(side: Side) -> Self {
-        [TenantId::DEFAULT.into(), Self::OUTSIDE, Self::BACKENDS][side as usize]
+        const OF_SIDES: &[Network; 3] =
+            &[Network(Network::FIRST_TENANT + TenantId::DEFAULT.0), Network::OUTSIDE, Network::BACKENDS];
+        OF_SIDES[side as usize]
     }
 }
 

@@ -152,10 +152,9 @@ fn a_switchs_fast_path_gives_its_packets_the_same_slots() {
     let policy = Tier::new(&config).cx.policy;
     for to in [vip, VIP, FORWARDED, end([203, 0, 113, 3], 8080)] {
         let (packet, mut batch) = (syn(CLIENT, to), SlotBatch::new(config.hash_key));
-        let ordinary = policy.read_ordinary(Network::OUTSIDE, &packet);
-        assert_eq!(ordinary.is_none(), to == vip);
-        ordinary.into_iter().for_each(|it| batch.push(0, it));
-        assert!(batch.take_slots(&policy).all(|(_, slot)| policy.steer(Side::Outside, &packet) == Ok(slot)));
+        batch.push(0, policy.read_ordinary(Network::OUTSIDE, &packet).unwrap());
+        let (_, slot) = batch.take_slots(&policy).next().unwrap();
+        assert_eq!(slot, (to != vip).then(|| policy.steer(Side::Outside, &packet).unwrap()));
     }
 }
 

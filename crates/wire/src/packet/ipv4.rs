@@ -67,9 +67,10 @@ pub fn is_one_host(address: Ipv4Addr) -> bool {
 
 /// Whether no router may forward a packet from or to this address: 0/8, loopback, link-local, multicast or reserved
 /// (RFC 1812, section 5.3.7, and RFC 3927, section 2.7).
-#[inline]
+#[inline(always)] // It has no branch, so that a switch can ask it of several packets at once.
 pub fn is_martian(address: Ipv4Addr) -> bool {
-    matches!(address.octets(), [0 | 127 | 224.., ..] | [169, 254, ..])
+    let (first_byte, first_two) = (address.to_bits() >> 24, address.to_bits() >> 16);
+    (first_byte == 0) | (first_byte == 127) | (first_byte >= 224) | (first_two == 169 << 8 | 254)
 }
 
 /// The kind and the place of each option, up to the first that is malformed. TCP's options have the same form.
