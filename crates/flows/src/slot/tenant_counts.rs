@@ -38,7 +38,8 @@ impl Slot {
 
     /// Of [`Self::ports_used`], those of folded addresses.
     pub fn folded_ports_used(&self) -> u32 {
-        self.ports.folded_used()
+        // A port that a VIP takes from the pool may stay marked as taken.
+        self.ports.folded_used().min(self.ports_used())
     }
 
     /// Those that hold a public port.

@@ -182,3 +182,14 @@ fn a_successor_gives_udp_no_port_that_the_dead_owner_had_towards_that_server() {
     assert_eq!((dead.len(), successors.len()), (40_000, 8000));
     assert!(dead.is_disjoint(&successors));
 }
+
+#[test]
+fn a_port_that_is_forwarded_and_released_before_its_flow_has_ended_is_not_counted_afterwards() {
+    let plain = with_own(2048, &[2], Tenant::default());
+    let mut tier = Tier::new(&plain);
+    let port = pass(&mut tier, NOISY, syn(TENANT, SERVER)).unwrap().source;
+    tier.configure(&and_vip(plain.clone(), port));
+    tier.wait(plain.timeouts.tcp_transitory);
+    tier.expire();
+    assert!(tier.slots.iter().all(|it| (it.ports_used(), it.folded_ports_used()) == (0, 0)));
+}
