@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["B16"]
 harm = "refusal"
 summary = "A slot cannot borrow ports, so connections are refused while others are free: nine tenths of a tenant's own, at worst."
-when = "About nine tenths of the public ports are in use, or 74% with 4,096 slots. For a tenant with one address of its own it is 52% with 2,048 slots, and 10% with 16,384."
+when = "About nine tenths of the public ports are in use, or 74% with 4,096 slots. For a tenant with one address of its own that is not folded onto home slots it is 52% with 2,048 slots, and 10% with 16,384."
 effect = "Some new connections are refused, since a slot cannot borrow ports."
 remedy = "Add public addresses before then."
 +++

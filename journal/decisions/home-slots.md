@@ -19,6 +19,9 @@ These figures are from a model, with 1,000 hosts by Zipf's law, in 200 runs. The
 
 Only the last was built. On real processes, with stock sockets, a tenant then held 55,000 connections to one server with no refusal, in one run. A unit test goes on to the first refusal, and requires 93%.
 
+Another run on real processes upgraded a tier of ad4df48b under 100 connections of a tenant with its own address, which all survived and stayed unfolded. A tenant that was then added was folded.
+Its 200 connections and 100 to its forward survived a scale and a drain, and its backends were checked. After one instance of four was killed three quarters still worked, and so did all of 200 new ones.
+
 ## What was decided on the way
 
 - **The home belongs to the address.** Addresses pass from one tenant to the next, and their ports' hold-downs and streams stay in the slots that had them. So the next tenant comes to those slots.

@@ -20,6 +20,9 @@ None but the last was built.
 
 On real processes, a Linux client made 90,000 requests to nginx through one address, with a scale and a drain after the ports had all been used once. None was refused. That was one run on a busy machine, and it took 110 s and not 90.
 
+A second run had three clients, so that ports came round while the server was still in TIME-WAIT. None of 94,500 requests was refused. For 4,295 of them the server found the timestamp too old, and took the SYN
+that the tier prompted. The run was paced for 45 s and took 96 s. How much of that was the prompts, and how much the busy machine, is not known.
+
 The first version looked at about 60 ports with notes, and tried every sector for each. A unit test at four times the old limit had a refusal at its 134,364th connection, since a port that has had five connections suits only a fifth of SYNs.
 It now searches up to three times. A hint says which sector to look in, which by arithmetic cuts a refusal towards a server that was worn out by resets from 1,900 lookups to 200.
 
