@@ -4,8 +4,8 @@ severity = "low"
 breaks = []
 harm = "refusal"
 summary = "An address or a tenant cannot be folded or unfolded once it is there."
-when = "A tier has over 512 slots. An address that a folded tenant had is to be shared or mixed with others, or an address of the pool is given to a tenant."
-effect = "The first is refused. In the second the tenant is not folded, and gets only a small part of its address's ports."
+when = "A tier has over 512 slots. An address that a folded tenant had is to be shared or given to an unfolded tenant, or a folded tenant is to use other addresses. Or an address of the pool is given to a tenant."
+effect = "The first three are refused. In the last the tenant is not folded, and gets only a small part of its address's ports."
 remedy = "Give each new tenant an address that is new to the pool, or that a folded tenant had."
 +++
 # Nothing is folded or unfolded once it is there

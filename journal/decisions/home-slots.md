@@ -25,7 +25,7 @@ Its 200 connections and 100 to its forward survived a scale and a drain, and its
 ## What was decided on the way
 
 - **The home belongs to the address.** Addresses pass from one tenant to the next, and their ports' hold-downs and streams stay in the slots that had them. So the next tenant comes to those slots.
-- **A tenant whose home would change becomes a new tenant.** The rule for a new VNI already ends its flows safely while nodes disagree. To keep the old home would leave it 64 ports of an unfolded address.
+- **A change that would give a tenant another home is refused.** To keep the old home would leave it 64 ports of an unfolded address. At first `--force` made it a new tenant, as a new VNI does, but that broke the promise that open flows keep their address in every case.
 - **The leader chooses the home, and the operator never sees it.** In the file it would make every copy that is kept elsewhere differ from the tier's. It follows from the position of the tenant's first address, so a tier that is founded again from the same file mostly gets the same.
 - **Only tiers of over 512 slots for each address fold by default.** A smaller one gives a tenant 72% or more, and folding [cannot be undone](../bugs/folded-for-good.md).
 - **VIPs are folded too.** Without that, a former backend that calls out from its old port would be steered to a slot with no port for it, for ever.
@@ -43,5 +43,5 @@ A worker's path for an open flow has no new instruction.
 
 - Nothing that exists is folded or unfolded: [folded-for-good](../bugs/folded-for-good.md).
 - A tier that is founded anew over a lost one, with the same hash key, may fold a tenant that the old one did not. A lost UDP flow whose client was silent through the quarantine is then not known for an orphan, as with a new hash key.
-- `ferry config --dry-run` does not know the homes, so only the leader reports what a change of them would end.
+- `ferry config --dry-run` does not know the homes, so it passes a change that the leader then refuses for them.
 - Hosts in the shared pool still [lose their pairing early](../bugs/unpaired-early.md), and the default number of slots is unchanged.

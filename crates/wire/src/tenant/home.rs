@@ -4,7 +4,7 @@
 //! them. On 16 slots it has 4,000 in each. A port still belongs to one slot, so moves and failovers are as for any other.
 //!
 //! A live flow must never change its slot. So an address gets its home as it joins the pool, and keeps it for good. A tenant has
-//! that of its addresses, and one whose home would change becomes a new tenant.
+//! that of its addresses, and no change may give it another.
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
@@ -75,7 +75,8 @@ impl Tenant {
         }
     }
 
-    /// Whether it keeps its number and its flows, if it was `old` under the same name.
+    /// Whether it keeps its number and its flows, if it was `old` under the same name. Only a survivor's configuration can
+    /// bring another home.
     pub fn continues(&self, old: &Self) -> bool {
         (self.vni, self.home) == (old.vni, old.home)
     }
@@ -102,6 +103,9 @@ impl Tenant {
                 Some(self.home_slots.unwrap_or(usual).min(tier_slots)).filter(|&it| it > 0).and_then(new_home)
             }
         };
+        let fix = "would put the tenant's flows in other slots; keep one of its addresses or give it one that is new to \
+                   the pool, or else remove the tenant, which ends its flows, and add it again";
+        require(was.is_none_or(|was| was.home == home), "public", fix)?;
         let count = home.map_or(0, |it| it.count);
         let fix = format!(
             "can be chosen only for a new tenant whose addresses are new to the pool; leave it out, or give {count}"

@@ -124,7 +124,7 @@ fn a_new_address_gets_its_tenants_home_before_any_flow_uses_it() {
 }
 
 #[test]
-fn an_address_takes_its_home_to_its_next_tenant_and_a_tenant_changes_its_home_only_by_force() {
+fn an_address_takes_its_home_to_its_next_tenant_and_no_change_gives_a_tenant_another() {
     let script = &mut Script::silent(Setup::plain(2048), 0);
     script.set_tenant("first", Some(&[1]), false).unwrap();
     script.set_tenant("first", Some(&[1]), false).unwrap();
@@ -134,13 +134,12 @@ fn an_address_takes_its_home_to_its_next_tenant_and_a_tenant_changes_its_home_on
     script.set_tenant("second", Some(&[1]), false).unwrap();
     assert!(home.is_some() && script.home("second") == home);
 
-    let id = |script: &Script| script.world.cluster().table.config.tenants.get("second").unwrap().id;
-    let before = id(script);
-    assert!(
-        script.set_tenant("second", Some(&[]), false).unwrap_err().contains("all flows of second would end")
-    );
-    script.set_tenant("second", Some(&[]), true).unwrap();
-    assert!(script.home("second").is_none() && id(script) != before);
+    script.set_tenant("plain", Some(&[]), false).unwrap();
+    script.set_tenant("second", Some(&[2]), false).unwrap();
+    for (name, positions) in [("second", &[][..]), ("second", &[0]), ("plain", &[1])] {
+        assert!(script.set_tenant(name, Some(positions), true).unwrap_err().contains("remove the tenant"));
+    }
+    assert_eq!([script.home("second"), script.home("plain")], [home, None]);
 }
 
 // Known issue: journal/bugs/folded-for-good.md
