@@ -492,3 +492,25 @@ fn any_other_change_is_corruption() {
         assert_eq!(found(outcome), [(Corrupted, 1)], "defect {number}: {:?}", outcome.findings.examples);
     }
 }
+
+/// Each of these is a packet that some endpoint might have sent, so only the ledger can tell that this one did not.
+#[test]
+fn a_sound_packet_that_is_not_the_one_sent_is_corruption() {
+    let changed = |change: fn(&mut etherparse::TcpHeader, &mut Vec<u8>)| {
+        found(&altered(is_data, move |packet| {
+            let TransportHeader::Tcp(tcp) = &mut packet.transport else { unreachable!() };
+            change(tcp, &mut packet.payload);
+            packet.ip.set_payload_len(tcp.header_len() + packet.payload.len()).unwrap();
+        }))
+    };
+    assert_eq!(changed(|_, _| {}), []);
+    assert_eq!(changed(|_, payload| _ = payload.pop()), [(Corrupted, 1)]);
+    assert_eq!(changed(|tcp, _| tcp.acknowledgment_number ^= 1), [(Corrupted, 1)]);
+    assert_eq!(changed(|tcp, _| tcp.psh = false), [(Corrupted, 1)]);
+    let of_another_shard = changed(|tcp, _| {
+        let mut options = tcp.options.to_vec();
+        options[11] ^= 1;
+        tcp.set_options_raw(&options).unwrap();
+    });
+    assert_eq!(of_another_shard, [(Lost, 1), (Corrupted, 1)]);
+}
