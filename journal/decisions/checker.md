@@ -118,3 +118,5 @@ only reasoned about: they add to every delay.
 - A removed backend is still accepted, because a late table may rightly pick it.
 - A packet is given up after 60 s, or, with two million or more overdue in its shard, sooner; the finding then says so. A second
   copy of anything older than that is not noticed.
+
+Later work on its cost is in [Making the runner cheaper](runner-cost.md).
