@@ -47,9 +47,8 @@ If it revives A, then in the second run U and V are a majority that can revive B
 **A second running copy of the tier has its own owners.** Let the copies start behind a partition, with A, while the original log or a majority of later switches goes on renewing B.
 The copies' side is the second run above. B's side receives what it would if those hosts had died, when it must go on.
 
-## What is required, and could have been prevented
-The originals must have been stopped for a lease, 2.2 s, before the copies serve. Otherwise a B that the copies do not list, and that no switch hears, may still hold its last lease when A is revived. No switch sends it anything then, so it has only packets that were already on their way.
-[To wait that out](../decisions/resumption.md#wrong-guesses) is possible, and would slow every real restart.
+## What is still a bug
+Copies that serve within a lease of the originals' stop can give two owners. That could be prevented, so it stays open as [put-back-at-once](put-back-at-once.md).
 
 ## A fix that was taken out
 Commits f87fcd2d and 74cb68b2 have a model and a rule: a log that has restarted with most of its witnesses waits until it has heard every node that it lists. By itself that rule allows two owners in the model, through

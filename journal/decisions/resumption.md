@@ -16,7 +16,7 @@ The chosen rule gives two owners only while two copies of the tier run at once, 
 
 ## Wrong guesses
 - **Every such restart can wait out a lease.** That was built, and closed `PutBackAtOnce` in the model: the leader heard the switches for 2.2 s, and a recovered switch revived nobody for as long. Seven races on the time that traffic takes to return then failed.
-  It slowed every real restart, to guard against hosts that are stopped, restored and started within two seconds, behind a partition. That is now a requirement instead.
+  It slowed every real restart, to guard against hosts that are stopped, restored and started within two seconds, behind a partition. That was first filed as a requirement. An independent check found that it can be prevented and so is [a bug, which is open](../bugs/put-back-at-once.md).
 - **A switch's own table shows what it knows.** One that had never restarted, and had missed everything, renewed the unlisted successor and helped to revive the old owner too. So each tells the latest table that any worker has shown it.
 - **A majority of the switches will do, if the others are merely dead.** The model gave two owners in 12 steps. The switch that was not heard knew of the successor, and revived it together with one that had missed everything.
 - **Refusing the other table is enough.** A switch that could not take the successor's table went on renewing it, and revived the old owner. It now revives nobody while it knows that it is behind.

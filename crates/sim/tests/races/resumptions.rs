@@ -91,11 +91,11 @@ fn a_host_that_returns_late_ends_the_wait_by_itself() {
 /// The leader waits for C, or for A itself. But the switches recover from their disks, and they need no leader.
 #[test]
 fn an_instance_that_has_run_on_is_revived_by_the_switches_while_the_leader_waits() {
-    for (unheard, harm) in [(A, cut(&COORDINATORS)), (C, Harm::Crash)] {
+    for (unheard, harm, within) in [(A, cut(&COORDINATORS), ms(1600)), (C, Harm::Crash, ms(3500))] {
         let mut script = idle_tier();
         script.now(&[unheard], harm, FOR_GOOD).now(&SWITCHES[..2], Harm::Crash, s(6));
         assert_eq!(script.now(&CONTROL_PLANE, Harm::Crash, s(3)).wait(s(6)).servers(0), []);
-        assert_eq!(script.wait(s(4)).servers(0), [A], "{}", script.world.transcript);
+        assert_eq!(script.wait(within).servers(0), [A], "{}", script.world.transcript);
         assert!(script.awaited_after_a_restart().is_some());
     }
 }
@@ -195,4 +195,29 @@ fn switches_do_not_go_over_to_such_a_successor_once_the_log_has_resumed() {
         }
         assert_eq!(owners(&mut script, s(15)), [[A]], "two owners");
     }
+}
+
+/// The copies list only A. B inherits, and is cut off just as the log and the switches are put back. They are down for this long.
+fn owners_when_put_back_within(down: Duration) -> Vec<Vec<Site>> {
+    let mut script = idle_tier();
+    let copies = copy_all(script.now(&[B, C], Harm::Crash, s(5)).wait(ms(4500)));
+    let disks = script.world.copy_the_disks();
+    assert_eq!(script.now(&[A], cut(&all_but(A)), s(10)).wait(s(10)).servers(0), [B]);
+    script.now(&[C], Harm::Crash, FOR_GOOD).now(&[B], cut(&all_but(B)), FOR_GOOD);
+    (0..).zip(copies).for_each(|(id, files)| _ = script.restart_with(id, files, down));
+    script.now(&COORDINATORS, Harm::Crash, down).world.rewind_the_disks(disks);
+    owners(&mut script, s(8))
+}
+
+#[test]
+fn copies_that_start_a_lease_after_the_originals_stopped_give_no_second_owner() {
+    assert_eq!(owners_when_put_back_within(ms(2200)), [[B], [A]]);
+}
+
+// Known issue: journal/bugs/put-back-at-once.md
+#[test]
+#[should_panic(expected = "two owners")]
+fn nor_do_copies_that_start_at_once() {
+    let owners = owners_when_put_back_within(ms(100));
+    assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
 }
