@@ -80,7 +80,20 @@ On family 25, with the rounds fixed at 50 ms, the tier had about one core to spa
 
 The leader went on planning while the workers rested, so moves piled up again, and took up to 2.6 s each. Now a round waits for the steps of the last, for up to 200 ms.
 On 22 cores of family 26, which cannot carry 64 instances at all, that cut a scale's `cpu_s` from 3.5 and 3.8 to 2.7 and 3.0. In the first pair, nine moves in ten were copied within 170 ms, against 1,900.
-The delays were seconds in both, so **no run shows that it saves a scale that would otherwise fail.**
+The delays were seconds in both.
+
+Then twelve runs of one scale on family 25, at dcfef00f, in shuffled order. **All failed,** and the host's speed decided more than any variant did. Each cell has the nanoseconds of a packet in all, the seconds
+stolen, the p99 and the longest delay of a moved flow in ms, and the seconds to settle. A scale that shows 12.1 s had not ended.
+
+| variant | first | second | third | messages to switches |
+| --- | --- | --- | --- | --- |
+| rounds of 50 ms | 1,008; 0.6; 34, 86; 3.2 | 1,144; 4; 162, 554; 9.3 | 1,175; 11; 434, 847; 12.1 | 33,000 to 67,000 |
+| a round waits for the last | 1,112; 3.5; 53, 179; 8.0 | 1,153; 3.3; 71, 264; 10.2 | 1,165; 11; 205, 445; 12.8 | 53,000 to 68,000 |
+| and waits four times as long as that was late | 1,002; 0.6; 24, 69; 5.3 | 1,160; 5; 287, 553; 13.4 | 1,169; 11; 639, 1,241; 12.1 | 31,000 to 66,000 |
+| **a round waits, and the table's flips are broadcast four times less often** | 1,048; 1.5; 28, 63; 5.5 | 1,087; 2.5; 56, 149; 6.5 | 1,185; 13; 672, 1,147; 12.1 | 26,000 to 34,000 |
+
+At like costs, waiting about halved the delay. The longer wait showed no clear gain, and is left out. Rarer broadcasts took about 4% off the switches' cost, taken against the runner's in the same run.
+In that run all changes waited while moves were open. In the code only flips do.
 
 A plan has no rounds if a source is over 90% busy by its own processor time. That is an overloaded worker, which waiting does not help. On a full shared host workers are about 15% busy.
 

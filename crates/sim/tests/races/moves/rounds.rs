@@ -46,6 +46,18 @@ fn a_large_tier_begins_a_few_moves_at_a_time_and_their_flips_share_a_message() {
 }
 
 #[test]
+fn a_change_of_the_table_that_has_only_flips_waits_for_more() {
+    let mut script = tier(200);
+    script.world.transcript = Transcript::new(Detail::Messages);
+    assert_eq!(script.begin(Goal::Scale(8)).wait(ms(900)).outcome(), Some(Outcome::Complete));
+    let changes = Vec::from_iter(moments(&script, &["switch 150 from", "Changes {"]).into_keys());
+    // The last flip waits for nothing.
+    let [earlier @ .., _] = &changes[..] else { panic!("the switch has had no changes") };
+    assert!(earlier.len() >= 2 && earlier.is_sorted_by(|&a, &b| b - a > ms(190)), "{changes:?}");
+    script.end();
+}
+
+#[test]
 fn a_small_tier_begins_them_all_at_once() {
     let mut script = tier(3);
     assert_eq!(script.begin(Goal::Scale(8)).wait(ms(200)).outcome(), Some(Outcome::Complete));
