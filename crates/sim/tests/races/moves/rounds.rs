@@ -79,22 +79,25 @@ fn the_rounds_go_on_after_the_death_of_the_leader_or_of_a_source() {
     }
 }
 
-/// The times between the rounds that plan the scale to eight.
-fn gaps_between_rounds(script: &mut Script) -> Vec<Duration> {
-    assert_eq!(script.begin(Goal::Scale(8)).wait(s(4)).outcome(), Some(Outcome::Complete));
-    let rounds = Vec::from_iter(moments(script, &["log: planned"]).into_keys());
-    script.end();
-    rounds.windows(2).map(|pair| pair[1] - pair[0]).collect()
-}
-
 #[test]
 fn a_round_waits_for_the_moves_of_the_last() {
     let mut script = tier(50);
     // The pings of an offer, and then those of a hold, take this long.
     (0..4).for_each(|source| _ = script.distance(worker(source), ms(24)));
     script.world.setup.commit = ms(30);
-    let gaps = gaps_between_rounds(&mut script);
-    assert!(gaps.len() >= 5 && gaps[1..].iter().all(|&gap| gap > ms(60)), "{gaps:?}");
+    assert_eq!(script.begin(Goal::Scale(8)).wait(s(4)).outcome(), Some(Outcome::Complete));
+    let [planned, granted, flipped] =
+        ["log: planned", "log: granted", "log: flipped"].map(|it| moments(&script, &[it]));
+    let count = |moments: &BTreeMap<Time, usize>, until| {
+        moments.range(..until).map(|(_, count)| count).sum::<usize>()
+    };
+    assert!(planned.len() >= 6, "{planned:?}");
+    for &round in planned.keys() {
+        let just_after = round + Duration::from_nanos(1);
+        assert_eq!(count(&planned, round), count(&granted, just_after), "a pre-copy was open at {round:?}");
+        assert_eq!(count(&granted, round), count(&flipped, just_after), "a hold was open at {round:?}");
+    }
+    script.end();
 }
 
 #[test]
@@ -104,8 +107,10 @@ fn but_not_for_long_if_one_is_stuck() {
     for source in [A, B, C, D] {
         script.now(&[source], cut(&spares), ms(450));
     }
-    let gaps = gaps_between_rounds(&mut script);
-    assert!((ms(190)..ms(250)).contains(&gaps[0]), "{gaps:?}");
+    assert_eq!(script.begin(Goal::Scale(8)).wait(s(4)).outcome(), Some(Outcome::Complete));
+    let rounds = Vec::from_iter(moments(&script, &["log: planned"]).into_keys());
+    assert!((ms(190)..ms(250)).contains(&(rounds[1] - rounds[0])), "{rounds:?}");
+    script.end();
 }
 
 #[test]
