@@ -394,6 +394,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [drained-heir](bugs/drained-heir.md): a drained instance inherits while another spare stands by
 - [false-fill](bugs/false-fill.md): `ferry fill N` says `complete` when N has no slot
 - [false-ready](bugs/false-ready.md): a follower says that it is ready while the log is dead and nobody leads
+- [heavy-slot-first](bugs/heavy-slot-first.md): a plan overloads a worker on the way to an even end
 - [hop-blocks-growth](bugs/hop-blocks-growth.md): a spare is not filled though its flows would use another next hop
 - [idle-cost](bugs/idle-cost.md): a worker that was 2% busy said 741%, and a drain was refused
 - [ignored-filled](bugs/ignored-filled.md): a next hop's outage hides that it ignores a spare
