@@ -26,6 +26,9 @@ that the tier prompted. The run was paced for 45 s and took 96 s. How much of th
 The first version looked at about 60 ports with notes, and tried every sector for each. A unit test at four times the old limit had a refusal at its 134,364th connection, since a port that has had five connections suits only a fifth of SYNs.
 It now searches up to three times. A hint says which sector to look in, which by arithmetic cuts a refusal towards a server that was worn out by resets from 1,900 lookups to 200.
 
+An independent test found a wrong answer in the first version that was merged. A client that opened again from the same port took its old record over in place, so the first connection left no hold-down.
+The second closed cleanly, a stranger got the port, and the first one's late data reached that stranger. A restart that the server accepts now holds the port down with no note.
+
 ## Cost
 
 Not timed. Each clean close of a translated connection works out the order of its ports, to see whether it needs a note. A note is 18 bytes. A SYN that takes a port early has first looked in vain at about 100 free ones.
@@ -34,4 +37,6 @@ Not timed. Each clean close of a translated connection works out the order of it
 
 - The port is the longest rested of a sample, and on a shared address the first three eighths are never taken early.
 - Connections that end by a reset, as many load generators' do, still rest for the whole hold-down.
+- A record does not count wraps, so an upload of over 4 GiB may pass for a short one.
+- The checker of `ferry-lab` has no rule for a port that is taken early, and would report one.
 - Only Linux was tried as the server.

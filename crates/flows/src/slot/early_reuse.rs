@@ -76,6 +76,15 @@ pub(super) fn note_close(
     }
 }
 
+/// For a record that a new connection is taking over. The old one's numbers are lost, so it gets a hold-down with no note.
+pub(super) fn note_restart(ports: &mut Ports, flow: &Flow, now_ns: u64, policy: &Policy) {
+    // No port is taken early unless a hold-down outlasts a closed record.
+    if flow.kind == Kind::NatTcp && policy.waits.hold_down_ns > policy.waits.closed_ns {
+        let digest = Pair::new(flow.mapping(), flow.server(), policy).digest(ENDED_FLOW);
+        ports.hold_downs.insert(digest, Deadline::after(now_ns, policy.waits.hold_down_ns));
+    }
+}
+
 /// A public port and a server.
 struct Pair<'a> {
     ends: [SocketAddrV4; 2],

@@ -7,7 +7,7 @@
 
 use ferry_wire::packet::Protocol;
 
-use super::Slot;
+use super::{Slot, early_reuse};
 use crate::record::{Flow, Record};
 use crate::table::Place;
 use crate::tcp::{Restart, Segment};
@@ -43,6 +43,9 @@ impl Slot {
             return Err(Discard::NoFlow);
         }
         let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
+        if restart == Restart::Accepted {
+            early_reuse::note_restart(&mut self.ports, flow, now_ns, &cx.policy);
+        }
         let may_share = tcp.has_asked_in_vain()
             && self.may_succeed(flow, now_ns, &cx.policy)
             && !self.quarantine.wants_proof(now_ns);

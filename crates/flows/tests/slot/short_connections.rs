@@ -163,3 +163,31 @@ fn a_thousand_connections_a_second_to_one_server_from_half_an_address_are_not_re
         }
     }
 }
+
+/// The first connection, from GIB, is left half open, reset with data in flight, or without its last ACK. A second takes its record over.
+#[test]
+fn a_clean_close_does_not_hide_a_connection_that_it_took_over() {
+    for ending in 0..3 {
+        let mut tier = Tier::new(&small());
+        let mut clients = clients(&tier);
+        for client in clients.by_ref().take(125) {
+            let port = tier.maps(&tcp(client, SERVER, SYN, GIB, 0));
+            tier.forwards(Outside, &tcp(SERVER, port, SYN_ACK, SERVERS_FIRST, GIB + 1), Tenants);
+            if ending > 0 {
+                tier.maps(&packet(client, SERVER, segment(ACK, GIB + 1, SERVERS_FIRST + 1), b"x"));
+            }
+            if ending == 1 {
+                tier.maps(&tcp(client, SERVER, RST, GIB + 2, 0));
+            } else if ending == 2 {
+                tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, SERVERS_FIRST + 1, GIB + 2), Tenants);
+                tier.maps(&tcp(client, SERVER, FIN_ACK, GIB + 2, SERVERS_FIRST + 2));
+            }
+            assert_eq!(connect(&mut tier, client, 0), Some(port));
+            close(&mut tier, client, port, 0);
+        }
+        tier.wait(SECOND * 3);
+        tier.expire();
+        assert_eq!(tier.counts(), (0, 0));
+        assert_eq!(connect(&mut tier, clients.next().unwrap(), GIB + 1_000_000), None, "{ending}");
+    }
+}
