@@ -4,19 +4,45 @@ severity = "medium"
 breaks = ["B8"]
 harm = "lost packets"
 summary = "Under overload and faults, a switch sometimes drops a packet that it should have kept or shed, or holds it too long."
-when = "Workers are overloaded while slots move. About one simulated run in some hundreds shows it."
-effect = "A packet is dropped for want of room, is shed though its worker was not overloaded, or takes over 250 ms."
+when = "Workers are overloaded while slots move. About one simulated run in a thousand or two shows it."
+effect = "A packet is dropped for want of room, is shed in place of a heavier sender's, or takes over 250 ms."
 remedy = "Grow the tier before it is overloaded."
 +++
 
 # overload-by-chance: the seeds that overload workers pass by the luck of their timing
 
 ## How it showed
-At ffd0cd19 and after, a simulated move took 10 or 20 µs longer. Seeds 1900000259, 1000001900000013 and 1000001900000237 then failed, each in one of those three ways. Their transcripts are those of ad4df48b up to that difference.
-With [a random stream for each link](../decisions/redrawn-seeds.md), other seeds fail alike on the code of ad4df48b.
+At ffd0cd19 and after, a simulated move took 10 or 20 µs longer, and three seeds failed. With [a random stream for each link](../decisions/redrawn-seeds.md), others failed alike on the code of ad4df48b.
+At 1ebdd369, 11 of 8,000 fresh seeds failed (from 1960000000 and 1961000000, half of them on rings).
 
 ## Cause
-Not traced. `cargo run --bin simulate replay SEED` at c039e90d shows each.
+It was taken for one bug with three symptoms. Those 11 seeds and 8 of the old ones have about a dozen causes, and half of them are not in overload control.
+Seeds marked * replay at c039e90d, those marked † at df9a86f1, and the rest at 1ebdd369.
+
+| seeds | cause | state |
+| --- | --- | --- |
+| 1000001900000013*, 1961001380, 1000001961501755 | [stale-overload](stale-overload.md) | mended |
+| 1900000259* | [reordered-releases](reordered-releases.md) | mended |
+| 1000001900000237* | A worker emptied its ring of 2 KiB for a moment, and so said that it had time to spare. Nothing was shed, and the store filled. | partly mended |
+| 1900000626†, 1000001960500809, 1000001961502453 | The checker counted the grace after an outage from the end of the faults, though a leader came only 1.4 s later. | checker corrected |
+| 1961000310, 1000001960500357 | The run forgot a cut once the tier had drained, before the switch had heard from every worker again. | checker corrected |
+| 1900000694†, 1910001291† | [stall-sheds](stall-sheds.md): a fault's backlog outlasts the time that the checker allows for recovery. | open |
+| 1000001900000591† | [late-answer](late-answer.md): a next hop died just before a move. | open |
+| 1000001960500678 | A successor was cut off from the leader before the death. It served only when that cut ended, which the checker does not allow for. | open |
+| 1961001306 | A switch was told to withdraw over an instance that had fallen silent, while the leader was cut off from the other switch. | open |
+| 1000001961501669 | A failover came ten seconds late, after an outage. | not traced further |
+| 1960000792, 1000001961500872 | Shedding was unfair by 21 and 14 packets. | not traced |
+| 1000001900000694† | A store filled after a cut. | not traced |
 
 ## Fix
-None yet. Until there is one, any change to a message's size or to a timer can fail the samples of these seeds.
+A worker whose core is full while packets wait in a switch is now behind, though it runs out of packets. That leaves one whose ring is so small that it really idles for a twentieth of its time.
+With a ring of 2 KiB, a latency of 500 µs, a store of 128 KiB and twice the load that it carries, a destination still let its store fill. Real rings have 512 KiB or more.
+
+The two seeds in which a switch became unready were first put down to slots that passed through several workers between two requests for a lease. That guess was wrong for them, but a race showed that [the bug is real](hopping-slots.md).
+
+A link's `taken_over` keeps the time of its oldest moved packet until the last has been processed. In 1900000694 that made the backlog look 1.6 s old when it was 0.5, and kept its grace too long. This is not mended, and would not have saved that seed.
+
+So a change to a message's size or to a timer can still fail the samples of these seeds, about half as often as before.
+
+## Tests
+- `one_that_fills_its_core_while_packets_wait_in_a_switch_is_overloaded_though_it_runs_out` in `crates/protocol/src/overload/meter.rs`

@@ -69,4 +69,6 @@ Each link, disk, edge path and node was given a stream of its own, drawn from th
 
 Two tests stop at their first failure, so there may be more. **These are failures of the product, which the present draws happen to miss.** The change waits until they are mended, since to mark those tests as expected to fail would hide new faults behind them.
 
+Most of them have since been [traced](../bugs/overload-by-chance.md). They have many causes, and the change still waits.
+
 It will not make seeds immune to change. An added message still moves later draws on its own link, and wakes its receiver at another time. How many seeds then keep their course has not been measured.
