@@ -319,11 +319,13 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [moved-backlog](bugs/moved-backlog.md) (**open**): a backlog that moves with its slots delays the destination's own flows
 - [moved-overload](bugs/moved-overload.md): packets wait over 250 ms when an overload moves to another worker
 - [over-limit](bugs/over-limit.md) (**open**): a VIP whose `max_flows` is below the number of slots exceeds it, and refuses early
+- [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [overloaded-hold](bugs/overloaded-hold.md): a hold that waits out its deadline in an overload delays packets by over 250 ms
 - [own-ports-count-as-shared](bugs/own-ports-count-as-shared.md): one tenant's own ports made the shared ones seem short
 - [parked-heavy-sender](bugs/parked-heavy-sender.md): light senders are shed while a heavy sender's slot is parked
 - [port-scan](bugs/port-scan.md) (**limit**): one tenant with 5,000 packets a second took every public port
 - [rate-quota-leaks](bugs/rate-quota-leaks.md): A tenant opened half as many flows again as its rate quota
+- [reordered-releases](bugs/reordered-releases.md): a source that had released many slots was sent nothing for 120 ms
 - [rescale-sheds-light-senders](bugs/rescale-sheds-light-senders.md) (**open**): light senders lose a burst of packets as an overloaded worker begins to hand over
 - [rescue-regression](bugs/rescue-regression.md) (**open**): a scale out of an overload delays packets for longer than it did
 - [rescue-tail](bugs/rescue-tail.md): shedding goes on after the overload is over
@@ -338,6 +340,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [slow-backlog](bugs/slow-backlog.md) (**open**): a backlog of over 4.8 s takes longer than 400 ms to leave
 - [slow-link-unsaid](bugs/slow-link-unsaid.md): the status named no problem while an instance's packets took seconds
 - [slow-search](bugs/slow-search.md) (**open**): after one loss, a switch is slow to find that a path is narrow, and packets wait for seconds
+- [stale-overload](bugs/stale-overload.md): packets were shed on the word that a worker wrote before it froze
 - [stale-pace](bugs/stale-pace.md): one slow round trip went on pacing a link, so that backlogs took seconds
 - [stale-stretch](bugs/stale-stretch.md): a window stayed stretched after its path was short again
 - [stale-weights](bugs/stale-weights.md): a switch sheds by counts that are out of date
@@ -396,6 +399,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [false-ready](bugs/false-ready.md): a follower says that it is ready while the log is dead and nobody leads
 - [heavy-slot-first](bugs/heavy-slot-first.md): a plan overloads a worker on the way to an even end
 - [hop-blocks-growth](bugs/hop-blocks-growth.md): a spare is not filled though its flows would use another next hop
+- [hopping-slots](bugs/hopping-slots.md): a switch became unready while the slots kept changing workers
 - [idle-cost](bugs/idle-cost.md): a worker that was 2% busy said 741%, and a drain was refused
 - [ignored-filled](bugs/ignored-filled.md): a next hop's outage hides that it ignores a spare
 - [ignored-heir](bugs/ignored-heir.md): a cut-off spare inherits before a healthy drained instance
@@ -556,7 +560,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**open**): one upgrade with the NAT log on missed 1,773 packets
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
-- [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [put-back-at-once](bugs/put-back-at-once.md) (**open**): copies revive a fenced owner within its successor's last lease
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
