@@ -3,14 +3,15 @@
 use std::time::Duration;
 
 use ferry_flows::Slot;
-use ferry_wire::Time;
+use ferry_flows::pages::IsMisplaced;
 use ferry_wire::api::Fate;
 use ferry_wire::config::VipNews;
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
+use ferry_wire::{SlotId, Time};
 
 use super::tenants::TenantCensus;
-use super::{Counts, Life, State};
+use super::{Counts, Life, State, Worker};
 use crate::timing::LOAD_WINDOW;
 use crate::{Outbox, SHRINK_EVERY};
 
@@ -44,6 +45,13 @@ impl Housekeeping {
     /// Some housekeeping take as long as a whole final copy, so they make way for one, though not for ever.
     pub fn put_off(&mut self, now: Time) {
         self.not_before = (now + FINAL_COPY).min(self.tick_at + LONGEST_PUT_OFF);
+    }
+}
+
+impl Worker {
+    /// Allocates afresh the misplaced blocks of its first slot `from` this one on, and returns the slot after that.
+    pub fn relocate(&mut self, from: SlotId, is_misplaced: &mut IsMisplaced) -> Option<SlotId> {
+        self.state.as_mut()?.slots.relocate(from, is_misplaced)
     }
 }
 
