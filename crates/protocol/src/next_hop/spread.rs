@@ -31,7 +31,7 @@ impl Spread {
     #[inline(always)]
     pub fn choose(&self, slot: SlotId) -> (usize, usize) {
         let (round, next_hop) = deal(slot.0, self.next_hops);
-        (next_hop as usize, deal(round, self.ports).1 as usize)
+        (next_hop as usize, if self.ports.get() == 1 { 0 } else { deal(round, self.ports).1 as usize })
     }
 }
 
