@@ -11,8 +11,12 @@ use foldhash::{HashMap, HashSet};
 use crate::aliases::Aliases;
 use crate::balance::Candidate;
 use crate::hash::Hasher;
+use crate::prefetch;
 use crate::record::{Flow, Kind, Tuple, Way};
 use crate::timeouts::is_query_port;
+
+/// The processor fetches the rest of a longer list by itself.
+const PREFETCHED_CANDIDATES: usize = 16;
 
 /// A VIP for both protocols is here twice.
 #[derive(Clone, Debug)]
@@ -107,6 +111,15 @@ impl Vips {
     #[inline(always)]
     pub fn get(&self, vip: SocketAddr, kind: Kind) -> Option<&Service> {
         self.services.get(&service_key(vip, kind))
+    }
+
+    /// For a connection that is about to be given a backend.
+    pub fn prefetch(&self, vip: SocketAddr, kind: Kind) {
+        if let Some(service) = self.get(vip, kind) {
+            prefetch::whole(service);
+            (0..service.candidates.len().min(PREFETCHED_CANDIDATES))
+                .for_each(|it| prefetch::item(&service.candidates, it));
+        }
     }
 
     pub fn len(&self) -> usize {

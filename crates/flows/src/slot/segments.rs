@@ -37,17 +37,20 @@ impl Slot {
         is_its_own.then_some(()).ok_or(Discard::TcpWindow)
     }
 
-    /// Lets the segment act on its connection, unless it does not fit that.
+    /// Lets the segment act on its connection, unless it does not fit that. One that was not open is closed, or has just been
+    /// given its backend.
     pub(super) fn follow_segment(
         &mut self,
-        place: Place,
+        (place, was_open): (Place, bool),
         lookup: &Lookup,
         segment: &Segment,
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let way = lookup.key.way;
-        self.check_handshake(place, way, segment, now_ns, cx)?;
+        if was_open {
+            self.check_handshake(place, way, segment, now_ns, cx)?;
+        }
         self.check_restart(place, lookup, segment, now_ns, cx)?;
         let answer_by = self.deadline_for_answer(place, way, segment, now_ns, cx);
         self.table

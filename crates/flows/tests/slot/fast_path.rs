@@ -3,12 +3,14 @@
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::Verdict;
-use ferry_wire::Side;
+use ferry_flows::{Policy, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::config::BackendState;
+use ferry_wire::config::{BackendState, VipProtocol};
 use ferry_wire::packet::build::Transport;
 use ferry_wire::packet::tcp::Flags;
+use ferry_wire::removal::Removal;
+use ferry_wire::table::Change;
+use ferry_wire::{Side, VERSION};
 use proptest::prelude::*;
 
 use crate::tier::*;
@@ -106,6 +108,32 @@ fn all_of_a_usual_connection_but_its_syn_takes_a_short_way() {
         }
         assert_eq!(tier.counts().0, 0);
     }
+}
+
+#[test]
+fn a_segment_that_more_than_its_tracker_must_judge_takes_the_long_way() {
+    let answered = || {
+        let mut tier = Tier::new(&config(1));
+        open(&mut tier, false);
+        assert!(compare(&mut tier, Backends, tcp(BACKEND, CLIENT, SYN_ACK, 0, 1)));
+        tier
+    };
+    // A second answer, from another number.
+    assert!(!compare(&mut answered(), Backends, tcp(BACKEND, CLIENT, SYN_ACK, 500, 1)));
+
+    let (mut tier, fin) = (answered(), tcp(CLIENT, VIP, FIN_ACK, 1, 1));
+    assert_eq!([(); 2].map(|()| compare(&mut tier, Outside, fin.clone())), [true, false]);
+
+    let (mut tier, mut table) = (answered(), table_after(VERSION, &[&config(1)]));
+    table.apply(&Change::Removed(vec![Removal::Vip { vip: VIP.into(), protocol: VipProtocol::Both }]));
+    tier.cx.policy = Policy::of(&table);
+    assert!(!compare(&mut tier, Outside, fin));
+
+    // A straggler may be of a dead owner's connection.
+    let mut tier = Tier::successor(&config(1));
+    let [_, (_, _, port)] = open(&mut tier, true);
+    assert!(compare(&mut tier, Outside, tcp(SERVER, port, SYN_ACK, 1_000_000, 1)));
+    assert!(!compare(&mut tier, Outside, tcp(SERVER, port, ACK, 1, 1)));
 }
 
 /// Sends a SYN, and returns how the client's packets come in, and how the server's do.

@@ -88,6 +88,13 @@ impl VipWatch {
         !self.running.is_empty()
     }
 
+    /// Whether [`Self::takes`] would take this packet, or note its wait.
+    pub fn heeds(&self, waited: Duration, from: Network, packet: &[u8]) -> bool {
+        waited > self.longest_fair_wait
+            || read_segment(packet)
+                .is_some_and(|([target, own], ..)| self.running.contains_key(&(from, target, own)))
+    }
+
     fn handle_answer(&mut self, from: Network, packet: &[u8]) -> Option<()> {
         let ([target, own], header, data) = read_segment(packet)?;
         let Check { backend, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
