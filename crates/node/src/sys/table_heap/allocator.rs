@@ -29,10 +29,8 @@ type Header = Option<&'static Heap>;
 
 thread_local!(pub static OWN: Cell<Header> = const { Cell::new(None) });
 
-#[global_allocator]
-static ALLOCATOR: Allocator = Allocator;
-
-struct Allocator;
+/// For `#[global_allocator]`. In a program that has another, the tables simply stay on small pages.
+pub struct Allocator;
 
 pub const fn with_header(bytes: usize) -> usize {
     LINE_BYTES + bytes.next_multiple_of(LINE_BYTES)

@@ -21,6 +21,7 @@ use std::{io, thread};
 use ferry_flows::pages::IsMisplaced;
 use ferry_wire::{SlotId, Time};
 
+pub use self::allocator::Allocator;
 use self::allocator::{Heap, LARGEST_BYTES, OWN, with_header};
 use self::pages::Area;
 

@@ -5,6 +5,9 @@ use ferry_flows::pages::relocate;
 use super::pages::HUGE_PAGE_BYTES;
 use super::*;
 
+#[global_allocator]
+static ALLOCATOR: Allocator = Allocator;
+
 #[derive(Clone, Copy, PartialEq)]
 #[repr(align(64))]
 struct Line(usize);
