@@ -10,7 +10,7 @@ about 85 to open, close and expire flows, which are a ninth of the packets. The 
 
 Hosts change their speed by a tenth from one minute to the next, which hides any gain under 30 ns. So variants were compared **within one run**: the 40 instances of `harborline` at rest took
 two to four builds or settings in turn, under one profile of three seconds. A variant's sum then has a standard error of 3 to 8 ns, and a single function's about 1 ns. Every packet was checked.
-No build had a profile for the compiler. Each comparison was made once unless it says otherwise, and none on family 25.
+No build had a profile for the compiler. Each comparison was made once unless it says otherwise.
 
 The variants share the memory system, so this shows a change's own cost and not what it spares its neighbours.
 
@@ -48,6 +48,15 @@ With five steps, one opening and one expiry in 62 packets, the floor of this des
 | Loading each line after prefetching it, in case the prefetch was dropped | **None:** 63 without, 68 with buckets and records, 72 with cursors too | no |
 | Non-temporal prefetches of buckets and records | 7 worse, in the fast path | no |
 | Full bundles leave in their own buffers, with no copy | **None:** 270 with it, 267 without. The copy is of a warm buffer, and without it each packet is written to a cold one | no |
+
+The whole evening was then run on family 25, alternately with dcfef00f, which has the first five changes and lacks the rest. Stolen time was 1.1 to 1.7 s in each run.
+
+| | ns in an instance | in switch and runner | bytes a flow | verdicts, and the longest delay of a moved flow in ms |
+| --- | --- | --- | --- | --- |
+| without | 433, 418, 419 | 479, 456, 457 | 177 | fail 77, pass 49, pass 44 |
+| with | 408, 399, 388 | 486, 475, 460 | 179 to 180 | pass 51, pass 43, pass 43 |
+
+So an instance gains 19 to 31 ns there. But switch and runner cost 3 to 19 ns more in the same pairs, and the sum fell by only 18, 0 and 28. Two threads share a core, and one that waits less for memory leaves less to the other: that is our guess.
 
 ## Wrong guesses
 

@@ -34,7 +34,7 @@ Only reasoned about:
 **The worker moves blocks out of the emptiest pages.** In a scale-out an instance went from 14 huge pages to 9, and back to 15.
 
 **What finds no room must not go to glibc.** At first it did, and with turns of 8 ms the fill left 5 MiB of holes in each instance's heap: 169 bytes a flow at rest, and 198 at the peak of the evening. With mappings of its own
-for the overflow, and a page asked for at once, two runs at rest took 139 and 143. Before any of this it was 146 at rest, with short turns, and 207 at the peak.
+for the overflow, and a page asked for at once, two runs at rest took 139 and 143. Before any of this it was 146 at rest, with short turns, and 207 at the peak. Smaller rings have since brought the peak to 177 without huge pages, and it is 180 with them, in three runs each.
 
 ## What is left
 
