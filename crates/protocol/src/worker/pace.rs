@@ -38,8 +38,18 @@ impl Worker {
     pub(super) fn next_read(&self, now: Time) -> Option<Time> {
         // A source forwards in its own turn, which is about when the destination has just had its own.
         let tick = self.moderation.workers_next_tick(now, now < self.gains.forwards_until)?;
-        let state = self.state.as_ref().filter(|state| !state.source.is_holding())?;
+        let state = self.state.as_ref().filter(|it| !it.source.is_holding() && !it.overload.is_pressed())?;
         Some(tick.min(state.rings.wake_at(now)))
+    }
+
+    pub(super) fn delay(&self) -> Duration {
+        match &self.state {
+            // A hold lasts until its barrier pings are answered, and the answers are datagrams.
+            Some(state) if state.source.is_holding() => Duration::ZERO,
+            // It must not rest for a whole tick while its switches have more for it.
+            Some(state) if state.overload.is_pressed() => self.moderation.own_delay(),
+            _ => self.moderation.delay,
+        }
     }
 
     pub(super) fn next_look_at_rings(&self, now: Time) -> Option<Time> {
