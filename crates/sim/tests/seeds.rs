@@ -3,8 +3,8 @@
 use ferry_sim::traffic::Class;
 use ferry_sim::{
     AUTOSCALE_FROM, Branch, Branches, Defect, Detail, FEW_PORTS_FROM, HOUSEKEEPING_FROM, LOPSIDED_FROM,
-    ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Violation, Wider, run, run_sending, survey,
-    survey_sending,
+    ON_CROWDED_HOST, ON_RINGS, OVERLOAD_FROM, Promise, SWITCHES_FROM, Violation, Wider, run, run_sending,
+    survey, survey_sending,
 };
 
 const SAMPLE: u64 = 6000;
@@ -48,6 +48,21 @@ fn a_sample_of_every_kind_of_seed_passes_on_rings() {
         branches.add(&survey.branches);
     }
     assert!(Branch::OF_RINGS.iter().all(|&branch| branches.runs(branch) > 0), "{branches}");
+}
+
+#[test]
+fn a_sample_of_seeds_passes_on_a_host_that_has_a_tick() {
+    for (first, count) in [
+        (0, SAMPLE / 10),
+        (OVERLOAD_FROM, SAMPLE / 60),
+        (SWITCHES_FROM, SAMPLE / 60),
+        (Wider::Tenants.seeds(), SAMPLE / 120),
+        (Wider::ManySwitches.seeds(), SAMPLE / 600),
+        (Wider::ManySwitches.seeds() + OVERLOAD_FROM, SAMPLE / 600),
+    ] {
+        let first = first + ON_CROWDED_HOST;
+        assert_eq!(survey(first..first + count, None, threads()).failures, [].into());
+    }
 }
 
 #[test]

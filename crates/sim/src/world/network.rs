@@ -142,8 +142,10 @@ impl World {
                     }
                     _ => Duration::ZERO,
                 };
+                let waits_for_tick = self.now < process.reads_at
+                    && (!coalescing_delay.is_zero() || process.machine().hears_only_at_tick());
                 process.queue(input, self.setup.socket_datagrams);
-                if !node.frozen {
+                if !node.frozen && !waits_for_tick {
                     // Of many inputs, one would always draw a short wait. So a long one is waited out whole.
                     let whole =
                         if coalescing_delay >= LONG_DELAY { coalescing_delay } else { Duration::ZERO };

@@ -1,5 +1,7 @@
 //! What only shared memory can do wrong: a neighbour that writes garbage, a ring that fills, and packets that are set aside.
 
+mod ticks;
+
 use std::sync::atomic::Ordering;
 
 use bytesize::ByteSize;
