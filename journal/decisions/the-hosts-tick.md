@@ -80,3 +80,7 @@ Seeds with a tick failed in 7 of 100 runs with overload, and 3 of 300 without.
 - A thread that is running when the hypervisor takes its core cannot be moved, and one that sleeps there has its timer there.
 - On family 25 the host is full during a scale, whatever the placement. The rest must come from the cost of a packet.
 - The simulator has the ticks, and not the waits for a core. It times a packet from when its switch reads it.
+
+## A question for a whole machine
+
+Does a tick of over 8 ms, or another share between the kinds of thread, help a host that a scale fills?
