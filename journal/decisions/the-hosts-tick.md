@@ -60,6 +60,23 @@ The prototype, an hour earlier and with its allocator and padded bundles, had 36
 
 Switches that leave their messages until the tick took 360,000 to 375,000 turns in a run, against 446,000.
 
+## Longer ticks, on a host that a scale fills
+
+The question for a whole machine was whether a tick of over 8 ms helps such a host, or having a late switch skip a tick that is under half a tick away. The machine was of family 26, and 31 Mpps stood in for a slower one.
+The same evening ran in turn, with 16 shards and no profile. These are all the runs.
+
+| setting | Mpps | ns in all | quiet p50, ms | longest delay of a moved flow, ms | stolen, s | verdicts |
+| --- | --- | --- | --- | --- | --- | --- |
+| **8 ms at most** | 25 | 858 | 11.5 | 97 | 1.3 | fail |
+| | 31 | 783, 766 | 12.0 | 60, 48 | 1.3, 7.1 | pass, pass |
+| 12 ms | 25 | 780 | 15.1 | 49 | 1.2 | pass |
+| | 31 | 721, 725 | 16.1, 15.6 | 55, 74 | 3.6, 1.4 | pass, fail |
+| 8 ms, and a late switch skips | 25 | 848 | 11.5 | 42 | 1.8 | pass |
+| | 31 | 766, 759 | 12.0 | 62, 51 | 3.7, 1.5 | pass, pass |
+
+A tick of 12 ms saves about 50 ns, or a core and a half, and the longest delay is no better. It has not been tried on family 25, where that much may decide. Skipping shows nothing beyond the noise. Neither was kept.
+The failure at 25 Mpps had one spike of 100 ms on all switches, with about a fifth of the host to spare. Its cause was not found.
+
 ## What the simulator found
 
 Seeds with a tick failed in 7 of 100 runs with overload, and 3 of 300 without.
@@ -67,6 +84,15 @@ Seeds with a tick failed in 7 of 100 runs with overload, and 3 of 300 without.
 - **A worker rested for a whole tick once it had emptied its rings,** though its switches had more than a small ring holds. It now keeps to the tick only while no packet waits for it.
 - **A switch looked for room only every half tick.** That is needed among hundreds of switches, and starves the worker of a single one. A small tier's switch now leaves the tick while packets wait.
 - **A store of 128 KiB overflowed,** since it must hold a tick's packets or two. A tier with under 32 MiB has no tick.
+- **A flood that had spilled from its ring** went by datagram at one window for every two ticks, and took 55 ms in 2 runs of 2,600. A small tier's nodes now leave the tick while they use datagrams.
+
+After those, 1,600 seeds without overload passed, and 299 of 300 with. The other is 4000001900000332, whose store is too small for a tick: a packet of a slot that had moved past a silent next hop took 511 ms.
+Large tiers do not have the two rules for small ones, and far fewer of their seeds were run.
+
+## One TCP stream
+
+By rings one stream got 0.29 to 0.68 Gbit/s, and the worker took 8 packets a turn, against 72 by UDP. A pass over the rings was limited to 256 bytes for each packet that fits a turn, which is a sixth of a turn
+of full segments. It now goes by the size of the last pass's packets.
 
 ## Wrong guesses
 
@@ -80,7 +106,3 @@ Seeds with a tick failed in 7 of 100 runs with overload, and 3 of 300 without.
 - A thread that is running when the hypervisor takes its core cannot be moved, and one that sleeps there has its timer there.
 - On family 25 the host is full during a scale, whatever the placement. The rest must come from the cost of a packet.
 - The simulator has the ticks, and not the waits for a core. It times a packet from when its switch reads it.
-
-## A question for a whole machine
-
-Does a tick of over 8 ms, or another share between the kinds of thread, help a host that a scale fills?
