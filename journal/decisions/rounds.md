@@ -53,6 +53,9 @@ A fixed share of 5% in place of the one that follows the wait for a core was no 
 
 One reused buffer for frames, and prefetching the records that a later pass changes, came in after the third row. Neither was measured alone.
 
+One full run at dd461fd0, which also has cheaper packets, passed with 1.7 s stolen. Its scales settled in 2.3 and 2.0 s, with a `cpu_s` of 1.8 each and no abort. The longest pause was 15 ms, and the
+longest delay of a moved flow 30. The cores that a scale adds were last profiled with the build of the fifth row.
+
 ## The pause
 
 With ticks of 8 ms, over 619 holds:
