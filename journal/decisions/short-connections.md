@@ -38,5 +38,4 @@ Not timed. Each clean close of a translated connection works out the order of it
 - The port is the longest rested of a sample, and on a shared address the first three eighths are never taken early.
 - Connections that end by a reset, as many load generators' do, still rest for the whole hold-down.
 - A record does not count wraps, so an upload of over 4 GiB may pass for a short one.
-- The checker of `ferry-lab` has no rule for a port that is taken early, and would report one.
 - Only Linux was tried as the server.
