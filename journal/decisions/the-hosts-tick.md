@@ -94,6 +94,9 @@ Large tiers do not have the two rules for small ones, and far fewer of their see
 By rings one stream got 0.29 to 0.68 Gbit/s, and the worker took 8 packets a turn, against 72 by UDP. A pass over the rings was limited to 256 bytes for each packet that fits a turn, which is a sixth of a turn
 of full segments. It now goes by the size of the last pass's packets.
 
+In two pairs on four idle cores, one stream got 1.11 and 1.12 Gbit/s at 1ebdd369, and 1.70 and 1.66 at 9e4a0844, with 58 packets a turn. The kernel's NAT got 1.56. The second build also has other changes to the packet path.
+An idle ping was not worked on, and did not improve: 199 and 183 µs before, and 219 and 261 after, against the kernel's 38.
+
 ## Wrong guesses
 
 - **That windows need a floor.** With none, the run was no worse than with 512 packets: 62 ms against 80.
@@ -102,7 +105,9 @@ of full segments. It now goes by the size of the last pass's packets.
 
 ## What stands in the way
 
-- The aim of 25 ms on family 26 is missed. The longest delay is 23 to 31 ms at rest, and about 40 ms in a scale.
+At 9e4a0844, without a profile, one full `harborline` on family 26 passed. A packet cost 331 + 183 + 174 ns, the quiet median was 11.5 ms, and each scale settled in 2 s. The longest delay was 45 ms in a scale, and 79 ms at rest, on all switches at once.
+
+- The aim of 25 ms on family 26 is missed. The longest delay is usually about 30 ms at rest, and 40 to 60 ms in a scale.
 - A thread that is running when the hypervisor takes its core cannot be moved, and one that sleeps there has its timer there.
 - On family 25 the host is full during a scale, whatever the placement. The rest must come from the cost of a packet.
 - The simulator has the ticks, and not the waits for a core. It times a packet from when its switch reads it.
