@@ -33,6 +33,7 @@ Seeds marked * replay at c039e90d, those marked † at df9a86f1, and the rest at
 | 1000001961501669 | A failover came ten seconds late, after an outage. | not traced further |
 | 1960000792, 1000001961500872 | Shedding was unfair by 21 and 14 packets. | not traced |
 | 1000001900000694† | A store filled after a cut. | not traced |
+| 4000001900000332, at f523e5e4 | A packet of a slot that had moved past a silent next hop took 511 ms. | not traced |
 
 ## Fix
 A worker whose core is full while packets wait in a switch is now behind, though it runs out of packets. That leaves one whose ring is so small that it really idles for a twentieth of its time.
@@ -46,3 +47,4 @@ So a change to a message's size or to a timer can still fail the samples of thes
 
 ## Tests
 - `one_that_fills_its_core_while_packets_wait_in_a_switch_is_overloaded_though_it_runs_out` in `crates/protocol/src/overload/meter.rs`
+- Expected to fail: `a_slot_that_has_moved_past_a_silent_next_hop_is_not_held_up` in `crates/sim/tests/open_seeds.rs`

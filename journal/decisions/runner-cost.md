@@ -76,8 +76,8 @@ to the runner, which cannot. That would make the check more lenient.
 - **One prefetch for each packet, between the work on others,** again: 199 ns against 156 in the stand-in, with all variants sharing one core. Bursts of 64 and of 256 are alike.
 - **Building for x86-64-v3:** 156 ns against 155.
 - **Stores that hold up later loads** (speculative store bypass disabled on the host) would have explained several stalls. A loop with late store addresses took 1.18 ns against 1.05, so that is not it.
-- **Naps of 4 ms** gained about 10 ns on family 25, part of it the host's drift, and nothing on family 26. They add 1 ms to the median delay and 2 to 4 ms to the p99. Branch `runner-shard-trial` has them.
-- **Offering and sending in alternate turns** gained nothing: 170 and 163 ns against 155 and 177. It is on branch `runner-alternate-turns`.
+- **Naps of 4 ms** gained about 10 ns on family 25, part of it the host's drift, and nothing on family 26. They add 1 ms to the median delay and 2 to 4 ms to the p99. Commit 2032fb16 has them.
+- **Offering and sending in alternate turns** gained nothing: 170 and 163 ns against 155 and 177. Commit b4a1b254 has it.
 
 ## What stands in the way
 

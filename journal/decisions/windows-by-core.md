@@ -42,7 +42,7 @@ Two of the three runs that shed lost only packets from before the clock started,
 | the host's tick, 8 ms | 0 | 182 | 8.0 |
 | the host's tick, 16 ms | 0 | 198 | 5.6 |
 
-The guess had been that it would cure the spikes. The switches for these runs are on the branch `links-x`.
+The guess had been that it would cure the spikes. The switches for these runs are in commit 3706f4bd.
 
 ## The roofline
 Going from 5 to 10 Mpps adds almost no cost: the tier takes 22 cores at both, and sends about 1.1 million datagrams a second. That is 8,000 to 12,800 links, each every 8 to 16 ms.

@@ -34,7 +34,7 @@ In one run the check that follows a command evened it out. In another, 400, 397,
 
 ## Runs in the simulator
 
-The two generators of random faults, and the script of runs 3 and 4, are on the branch `probes`.
+The two generators of random faults, and the script of runs 3 and 4, are in commit bafc9a01.
 
 | what | code | runs | failures |
 | --- | --- | --- | --- |
