@@ -43,6 +43,7 @@ pub fn next_flush(
     switch: SwitchId,
     timing: &Timing,
 ) -> RangeInclusive<Time> {
+    let gap = match crate::knob!("X_GAP", 0) { 0 => gap, 16 => CROWDED_GAP, 17 => gap.max(CROWDED_GAP), ms => Duration::from_millis(ms) };
     if !timing.is_large || gap.min(timing.linger).is_zero() {
         let gap = gap.min(timing.linger);
         // Sending a little early saves waking once for each link.
