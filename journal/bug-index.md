@@ -485,7 +485,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [early-packet](bugs/early-packet.md): a switch takes a packet from before it joined, and its flow is remapped
 - [faster-owner](bugs/faster-owner.md): a UDP flow that moves to a slower clock while its packet waits is remapped
 - [forgotten-resignation](bugs/forgotten-resignation.md) (**open**): a recovered switch vouches that no other has joined, though it had resigned
-- [full-rate](bugs/full-rate.md) (**open**): Harborline's evening has never passed at its full 25 million packets a second
+- [full-rate](bugs/full-rate.md) (**open**): Harborline's evening does not pass every time
 - [kept-udp](bugs/kept-udp.md): one dead switch stopped new DNS within minutes
 - [late-reply](bugs/late-reply.md): a reply that came in time is refused after waiting four leases
 - [late-switch-remap](bugs/late-switch-remap.md): behind a switch that is late to hear of an heir, a dead owner's UDP is remapped

@@ -3,13 +3,13 @@ status = "open"
 severity = "high"
 breaks = ["B3", "B14"]
 harm = "lost packets"
-summary = "The large tier's full load has never passed: on one machine packets wait for seconds, and over UDP millions are shed."
+summary = "The large tier does not pass every time: a scale can delay packets by over 50 ms, and over UDP a few can be shed."
 when = "Harborline's example runs on one machine of 32 cores, at 12.5 Mpps or more, or at 5 Mpps over UDP."
-effect = "At 12.5 Mpps a scale delays packets by up to 121 ms. At 25 Mpps they wait for up to 12 s, and some are shed. Over UDP they wait for up to 7 s, and millions are shed, where 8a53ebb8 shed under 9,000. Nor has that tier passed on separate machines."
+effect = "A scale can delay packets by 60 to 120 ms, and by seconds if the hypervisor takes much of the machine. Over UDP on a slower machine it is up to 230 ms, and some tens are shed. Nor has that tier passed on separate machines."
 remedy = "Size a tier by the measured rates."
 +++
 
-# full-rate: Harborline's evening has never passed at its full 25 million packets a second
+# full-rate: Harborline's evening does not pass every time
 
 ## How it showed
 `make evening` runs `scenarios/harborline.toml`: 12 million flows behind 200 switches, from 40 instances to 64 and back. On the quickest machine of 32 cores the tier carried the rate, and lost, doubled and
@@ -48,8 +48,11 @@ which the simulator does not have. What a full machine does to a pause has its r
 
 `a_review_builds_no_new_list_while_the_switches_stay_the_same` in `crates/protocol/src/age/watermark.rs` is for the cause that is mended.
 
-## Known issue
-[At fa8572a1](../../docs/performance.md), on 32 cores of an EPYC of family 25, in turn with 8a53ebb8:
+## Where it stands
+With [a tick](../decisions/the-hosts-tick.md), [rounds](../decisions/rounds.md) and cheaper packets, f523e5e4 carries the full rate and sheds nothing, and [passes three runs of five](../runs/where-the-time-goes.md#beside-ad4df48b). The sections above are from before that.
+
+## Before format 9
+[At fa8572a1](../runs/earlier-performance.md#at-fa8572a1-with-format-7), on 32 cores of an EPYC of family 25, in turn with 8a53ebb8:
 
 - `harborline` carried 16.4 to 18.6 Mpps of its 25, and 8a53ebb8 15.9 to 18.6. All runs were invalid. A packet cost a tenth less, and 0 to 14,389 were shed, against 144,527 to 376,765.
 - `harborline-half` passed one run of three, and 8a53ebb8 none. Neither shed. But the longest delays were 47 to 121 ms against 57 to 69, and the slowest scales took 3.4 to 7.4 s against 3.0 to 4.0. That has not been traced.

@@ -361,3 +361,49 @@ five instances and eight switches. The longest pause stayed between 0.7 and 2.3 
 The time follows the flows that one source must send, and the memory the number of processes.
 
 ![Pause, time and memory by flows, instances and switches](growth.svg)
+
+## At fa8572a1, with format 7
+
+These are three runs of each scenario, by a build of format 7, on 32 virtual AMD EPYC cores (family 25) that also ran the traffic and checked every packet.
+Each run was `ferry-lab run scenarios/NAME.toml --seed SEED`, with default settings and edge bundles. Packets are of 64 bytes, except in `eighth`, where they average 346.
+
+### Against the targets
+
+Cells list runs in order. Pauses and delays are in ms. An *invalid* run could not offer all its traffic.
+
+| scenario | figure | runs | target |
+| --- | --- | --- | --- |
+| `eighth` | verdict | pass/pass/pass | pass: met |
+| | longest pause | 1.11 / 1.38 / 1.25 | 50: met |
+| | quiet delay p99 | 1.76 / 1.70 / 1.76 | |
+| | slowest operation, s | 0.24 / 0.22 / 0.21 | |
+| `harborline-half` | verdict | fail/pass/fail | pass: **missed** |
+| | longest pause | 32 / 14 / 32 | 50: met |
+| | quiet delay p99 | 25 / 7.3 / 9.5 | |
+| | slowest operation, s | 7.4 / 3.4 / 7.0 | |
+| `harborline` | verdict | all invalid | pass: **missed** |
+| | longest pause | 40 / 42 / 39 | |
+| | quiet delay p99 | 11803 / 8259 / 8657 | |
+| | slowest operation, s | 9.3 / 9.2 / 9.4 | |
+| `harborline-udp` | verdict | invalid/fail/fail | pass: **missed** |
+| | longest pause | 61 / 70 / 62 | 50: **missed** |
+| | quiet delay p99 | 1869 / 1737 / 21 | |
+| | slowest operation, s | 11 / 8.2 / 8.0 | |
+
+`harborline` also has targets for the faster family 26. Here it met 200 bytes a flow, and **missed** settling in 1 s and a scale's delay of 25 ms (10 at p99).
+`harborline-50` and `harborline-killed` were not run.
+
+### Cost and delay
+
+| | `eighth` | `harborline-half` | `harborline` | `harborline-udp` |
+| --- | --- | --- | --- | --- |
+| seed, less 1799431000 | 226/506/778 | 249/529/800 | 290/567/839 | 342/616/888 |
+| Mpps carried | 3.25 | 12.5 | 16.4/18.6/18.4 | 4.0/4.9/4.9 |
+| instance ns/packet | 584/531/545 | 933/791/882 | 755/655/662 | 2902/2337/2245 |
+| switch ns/packet | 343/287/291 | 604/560/599 | 448/390/395 | 3139/2460/2435 |
+| bytes/flow | 191/186/191 | 171/171/172 | 180/184/183 | 155/151/148 |
+| scale's p99 delay | 1.9/2.0/2.0 | 57/15/31 | 10226/8657/9177 | 6686/3213/500 |
+| scale's longest delay | 3.2/3.3/3.3 | 121/47/103 | 11142/9421/9952 | 7012/3530/784 |
+| packets shed | 0 | 0 | 14389/5/0 | 7304869/3642844/2231355 |
+
+No run lost a packet that was not shed, or doubled, reordered or remapped one. The hypervisor stole 19 s during the first run of the four scenarios, and under 2 afterwards.

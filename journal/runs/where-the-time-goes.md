@@ -51,3 +51,88 @@ The threads poll, so an idle one counts as waiting for a core. The runner's rows
 In the scale to 40, each of the three also had one to three moves aborted, where the median was a half.
 
 **What follows.** The machine is busy, and the tail is small. The 28 cores that packet threads may use are full at rest, so the work that a scale adds builds a queue of over a second, and its copies get little time. So each party needs less to do: a cheaper packet in all three, a cheaper copy, and fewer turns.
+
+## At f523e5e4, with a tick, rounds and cheaper packets
+
+One run of `make build`'s program, with seed 856690406. It passed, and shed nothing. The hypervisor took 16 s during this run and the one at 35 Mpps below. The runner has 12 next hops here, where it had 16.
+
+| | measured | limit |
+| --- | --- | --- |
+| ns a packet in instance, switch and runner | 336 + 184 + 193 = 713 | 350 |
+| seconds to scale to 64, and their copies' processor time | 2.2, and 1.9 | 0.7 |
+| seconds to scale to 40, and their copies' processor time | 2.0, and 2.1 | 0.7 |
+| a quiet packet's delay, typical and slowest 1%, ms | 12 and 19 | 3 and 6 |
+| a moved packet's delay, typical, slowest 1% and longest, ms | 11.5, 19 and 40 | 10 |
+| a slot's pause, typical and slowest 1%, ms | 6.4 and 16 | 4 |
+
+| seconds after the command, of 64 instances | to 64: half | 90% | last | to 40: half | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| its last move was planned | 1.97 | 2.07 | 2.13 | 1.82 | 1.87 | 1.87 |
+| its last pre-copy was done | 2.02 | 2.13 | 2.18 | 1.87 | 1.92 | 1.92 |
+| its last flip was logged | 2.04 | 2.14 | 2.19 | 1.90 | 1.94 | 1.94 |
+
+| packet threads, up to the 90% | cores | computing | in sockets | elsewhere in the kernel | on disk | waiting for a core | asleep |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| instances, at rest | 7.2 | 9.1% | 1.5% | 0.7% | 0 | 6.5% | 82.3% |
+| instances, scale to 64 | 10.0 | 12.3% | 2.2% | 1.1% | 0 | 14.1% | 70.2% |
+| instances, scale to 40 | 10.8 | 13.1% | 2.6% | 1.1% | 0 | 16.1% | 67.1% |
+| switches, at rest | 3.9 | 1.3% | 0.4% | 0.2% | 0 | 5.3% | 92.7% |
+| switches, scale to 64 | 5.9 | 2.1% | 0.5% | 0.3% | 0 | 9.9% | 87.1% |
+| switches, scale to 40 | 5.9 | 2.1% | 0.5% | 0.3% | 0 | 10.9% | 86.1% |
+| runner, at rest | 4.3 | 29.5% | 5.9% | 0.8% | 0 | 2.3% | 61.5% |
+| runner, scale to 64 | 4.9 | 33.1% | 7.0% | 0.8% | 0 | 7.8% | 51.3% |
+| runner, scale to 40 | 5.3 | 35.3% | 7.3% | 1.3% | 0 | 10.2% | 46.0% |
+
+A thread that is asleep waits for the next tick.
+
+**Why the last were last.** The tail is 0.05 s at most. Four of the last six instances had more work, of 196,000 to 238,000 flows against a median of 120,000. The other two flipped in the same round as those.
+
+**What follows.** The threads now mostly wait, so the next gains are in how they coordinate.
+
+- A packet's delay is set by [the tick of 8 ms](../decisions/the-hosts-tick.md). Half of this machine is idle at rest, but a scale adds five to seven cores, and with a tick of 4 ms an earlier build then filled the host.
+- A scale's length is set by [its rounds](../decisions/rounds.md), which spread that load. The copies are one of those cores. The rest goes to packet threads, and has not been split by cause.
+
+## Beyond 25 Mpps, and on a host that is being stolen from
+
+Each row is one run of f523e5e4. A run is 30 s on 32 cores, or 960 s of processor time.
+
+| scenario | family | stolen, s | verdict | Mpps carried | ns a packet | longest delay of a moved flow |
+| --- | --- | --- | --- | --- | --- | --- |
+| `harborline` at 35 Mpps | 26 | under 16 | pass, with 12 cores idle | 35.0 | 537 | 38 ms, though 96 ms at rest |
+| `harborline-50` | 26 | 7.4 | fail, with 2 cores idle | 50.0 | 569 | 895 ms |
+| `harborline-50` | 25 | 391 | invalid | 15.1 | 1,758 | 29 s |
+| the same at 40 Mpps | 25 | 351 | invalid | 10.6 | 2,459 | 26 s |
+| the same at 30 Mpps | 25 | 622 | invalid | 4.9 | 4,742 | 32 s |
+| `harborline-half` | 25 | 257 | fail | 12.5 | 1,632 | 765 ms |
+| `harborline-udp` | 25 | 358 | invalid | 3.7 | 5,771 | 22 s |
+| `harborline-killed` | 25 | 81 | invalid | 24.1 | 1,183 | 2.6 s |
+
+The runs of family 25 were on one virtual machine whose hypervisor took a large part of its time, so they do not show the tier's own limit. They do show that a scale on such a host takes over 13 s.
+
+## Beside ad4df48b
+
+ad4df48b and f523e5e4 ran `harborline` and `eighth` in turn, five times each, after `make build`, on 32 cores of family 25 that ran nothing else. [The performance page](../../docs/performance.md) has f523e5e4's other figures.
+
+| `harborline` | ad4df48b | f523e5e4 |
+| --- | --- | --- |
+| seed, less 1799560000 | 3784, 3921, 4058, 4197, 4336 | 3861, 3999, 4137, 4276, 4413 |
+| stolen, s | 9.8, 3.0, 2.0, 0.7, 0.3 | 1.6, 0.8, 0.6, 0.5, 0.3 |
+| verdict | all invalid | pass, pass, pass, fail, fail |
+| Mpps carried | 14.8, 17.4, 18.1, 18.8, 19.9 | 25.0 in all |
+| thousands shed | 1,288, 956, 874, 764, 961 | none |
+| ns a packet in instance and switch | 1,384, 1,140, 1,094, 1,049, 984 | 697, 651, 641, 629, 630 |
+| with the runner | 1,830, 1,548, 1,490, 1,437, 1,355 | 969, 899, 883, 867, 871 |
+| longest delay of a moved flow, ms | 13,781, 11,064, 10,065, 9,090, 8,465 | 61, 59, 58, 73, 62 |
+
+The medians' ratio is 0.59, and the pairs' are 0.53 to 0.64. The comparison flatters the new build a little, since its runner has 12 next hops and the old one's has 16. That was [worth about 20 ns](../decisions/runner-cost.md) in the runner on this family.
+
+`eighth` passed all ten runs. In instance and switch a packet cost 828 to 917 ns at ad4df48b, and 632 to 701 at f523e5e4. A flow took 186 to 203 bytes, and then 201 to 206.
+
+## What stands in the way
+
+- **Short spikes, and not the average load.** The two failures had nine cores idle on average, and under a second stolen. A packet waited 73 ms just after the scale began in one, and 65 ms a second into it in the other. All five runs had spikes of 46 to 58 ms with no scale. None has been traced.
+- **The tick takes 14 ms of the 50** on family 25, before a move adds anything.
+- **A host with room can still be caught out.** `harborline-half` delayed packets by 119 ms in one run of three on family 26, with half of the machine idle on average. Its tick is shorter at rest, so the guess is that the scale filled the host before the tick grew.
+- **At 50 Mpps the machine is full,** with two cores to spare where a scale needs five to seven.
+- **Over UDP a packet costs 4.2 µs** in instance and switch, eight times as much as by rings, because a datagram carries only about four packets.
+- The NAT log adds [135 ns a packet](../decisions/a-workers-packet.md). Named tenants and plain VXLAN have not been timed with these changes.
