@@ -17,7 +17,7 @@ In an independent test's case, once [its leak](cut-worker-keeps-holder.md) was m
 
 ## Cause
 
-A running node gets its table only from the leader. Its peers can tell it [what to stop serving](../../docs/design/hand-overs.md), but not the new routes. And the second step of a change waits for every switch that is not dead.
+A running node gets its table only from the leader. Its peers can tell it [what to stop serving](../../docs/design/tenants.md#when-a-range-changes-hands), but not the new routes. And the second step of a change waits for every switch that is not dead.
 
 ## Fix
 

@@ -19,7 +19,7 @@ A worker adds up what its switches say that they are offered. It sheds only whil
 None was made. The liar must be a switch that has been broken into, or a process of the tier's own user on the worker's host, which is given a ring. Either can do worse: such a switch can speak as any other, and such a process can send true packets until the worker is full.
 
 To believe a switch only as far as it delivers would not help. A liar that delivers the admitted share of what it claims says and does just what an honest switch does under a true flood, and that never costs him more packets than one
-worker carries. Only shedding that differs from switch to switch would tell on him, and [every switch must shed alike](../../docs/design/overload.md). This was reasoned, and not tried.
+worker carries. Only shedding that differs from switch to switch would tell on him, and [every switch must shed alike](../../docs/design/load.md#overload). This was reasoned, and not tried.
 
 ## Cost
 

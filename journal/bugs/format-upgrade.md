@@ -12,7 +12,7 @@ Row D69 of [the promises](../../tools/promises/README.md) says that the runbook'
 
 ## Cause
 A build speaks one format on the wire, and this one's is not that of 2514181.
-Nor is it that of a2a8ebea. Format 6 gave [a roster its digest](kept-udp.md#cost), [the hand-over a roster](outlived-switch.md#cost), and [a leader's renewal a reading of its clock](drifting-ages.md#cost). The log's layout is that of formats 4 and 5, whose backups it restores.
+Nor is it that of a2a8ebea. Format 6 gave [a roster its digest](kept-udp.md#fix), [the hand-over a roster](outlived-switch.md#cost), and [a leader's renewal a reading of its clock](drifting-ages.md#cost). The log's layout is that of formats 4 and 5, whose backups it restores.
 
 ## Fix
 From format 7 on, a build speaks its own format and the one before, and the log names the active one: see [the decision](../decisions/encoding.md).

@@ -15,7 +15,7 @@ Slot 1 failed over at 12.5 s, and its quarantine of 0.6 s still stood at 17.5 s.
 UDP flows end only by the watermark, which stands still for a silent switch. Nothing bounded that.
 
 ## Fix
-A slot [gives up on a switch that the router has left](../../docs/design/dead-switch.md). [The decision](../decisions/dead-switch.md) has the options and the runs, and [router-hold](router-hold.md) the limit that remains.
+A slot [gives up on a switch that the router has left](../../docs/design/nat.md#a-silent-switch). [The decision](../decisions/dead-switch.md) has the options and the runs, and [router-hold](router-hold.md) the limit that remains.
 
 Earlier fixes took the leader out of it. Switches send their rosters with each lease, so that a worker needs no leader to learn that one has come or gone. A switch that is told to exit as it joins withdraws its request,
 and a coordinator that hears a switch's last word passes it on to the leader.

@@ -32,7 +32,7 @@ A switch resigns its vote through the log. If it could not, it exited all the sa
 
 ## Fix
 A switch that cannot resign now stays for as long as some lease needs its vote (`switch/last_votes.rs`), as an instance stays for its flows. It finds that out by holding its vote back while a lease has plenty left, so one
-that can be spared still exits on time, and two cannot each count on the other. [The protocol](../../docs/design/leaving.md#a-switch) has the rule, and why it gives no second owner. No format changed. The systemd unit allows the stop five minutes, as an instance's does, and not one.
+that can be spared still exits on time, and two cannot each count on the other. [The protocol](../../docs/design/operations.md#a-switch-leaves) has the rule, and why it gives no second owner. No format changed. The systemd unit allows the stop five minutes, as an instance's does, and not one.
 
 The first form of this kept a switch for ever in 4 of 1,200 seeds. In one, no lease could be revived even with its vote. In the others a lease of 500 ms ran low between two writes of a sound leader, and so seemed to have none. Neither now counts.
 

@@ -9,7 +9,7 @@ In [an audit of 30 minutes](../runs/audit-results.md#thirty-minutes-at-6c20f9a1)
 A new ping to that server was refused 12.9 s after the last of them was sent, where the timeout is 8 s.
 
 ## Cause
-An [orphan](../../docs/design/after-failover.md#udp-and-echoes) is to bar its server until that has been silent for a timeout. The slot counted that from when it processed the packet, and not from when the packet reached the tier.
+An [orphan](../../docs/design/failover.md#udp-and-echoes) is to bar its server until that has been silent for a timeout. The slot counted that from when it processed the packet, and not from when the packet reached the tier.
 The simulator's checker counts likewise, and so does the audit for UDP. The audit knows no orphans among echoes, and so saw it.
 
 ## Fix

@@ -24,7 +24,7 @@ What the tier decides by itself does not wait, and neither does the effect of a 
   The election that must follow takes 0.7 s, in which a coordinator that has read further puts back the rest. The log is then in a state that it really had, so this is no worse than a shorter rewind.
 - If the log has gone another way, nothing is overwritten. The coordinator logs an error, forgets its state and reads the log afresh. It used to apply the other history's later batches to its own.
 
-Otherwise [the witnesses](../../docs/design/witnesses.md) keep the log from acting, so no slot gets two owners.
+Otherwise [the witnesses](../../docs/design/log.md#witnesses) keep the log from acting, so no slot gets two owners.
 
 ## What is not put back
 

@@ -6,7 +6,7 @@ status = "mended"
 
 ## Cause
 Let the leader, one switch and worker B be on one side, and most switches and worker A on the other. Each side sees just what it would if the other had died, so each kept its switches ready, and each
-[gave up on the other's](../../docs/design/dead-switch.md). The router therefore never left a switch that a worker had given up on, and a shortage of ports remapped the flows that entered there.
+[gave up on the other's](../../docs/design/nat.md#a-silent-switch). The router therefore never left a switch that a worker had given up on, and a shortage of ports remapped the flows that entered there.
 
 It was filed for A's flows only. B's were remapped in the same way.
 

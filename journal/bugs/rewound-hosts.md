@@ -12,7 +12,7 @@ After a growth instead of a failover, the new instance's connections passed noth
 A switch trusted its own file. All three files lacked the fence, so all three voted for the fenced worker, though they heard workers with later tables. [old-copy](old-copy.md) and [forgotten-switch](forgotten-switch.md) have the same cause.
 
 ## Fix
-A recovered switch is not ready, and revives no lease, until it has [caught up with the workers](../../docs/design/witnesses.md#catching-up), from which it fetches the newest table.
+A recovered switch is not ready, and revives no lease, until it has [caught up with the workers](../../docs/design/log.md#starting-with-no-leader), from which it fetches the newest table.
 
 | other way | why not |
 | --- | --- |

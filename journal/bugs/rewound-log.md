@@ -56,7 +56,7 @@ One limit is chosen. The ledger keeps 8,192 versions and 1,024 moves, so that a 
 Two neighbours are mended too:
 
 - **Two live logs of one tier** sent each other's nodes away in turn. A node now takes no order from a history that it was told is outlasted, until its process ends. While both logs run,
-  nodes may stay divided between them: each leader then names the other's, and [holds its slots back](../../docs/design/lost-log.md#foreign-nodes). Two logs that hear nothing of each other's nodes are the case above.
+  nodes may stay divided between them: each leader then names the other's, and [holds its slots back](../../docs/design/log.md#foreign-nodes). Two logs that hear nothing of each other's nodes are the case above.
 - **A foreign node that only a follower heard** held back no first owner. The head now says whether the leader hears one, and until the slots are dealt out a follower that alone does takes over, after 300 ms.
   If such a leader dies, the followers that hear the node too have the first turns.
 

@@ -14,7 +14,7 @@ Nothing names the owner of a route in `edge.routes`, so its hosts were known by 
 
 ## Fix
 
-That guess is gone. Hosts [keep their flows](../../docs/design/ending-flows.md#removals) only if they keep their `mac` at one of their next hops, by address and port, or if an old next hop lists them in `speaks_for`. It takes effect once format 8 is finalized, since every node must derive the same table from a change.
+That guess is gone. Hosts [keep their flows](../../docs/design/tenants.md#removals) only if they keep their `mac` at one of their next hops, by address and port, or if an old next hop lists them in `speaks_for`. It takes effect once format 8 is finalized, since every node must derive the same table from a change.
 
 If a range changes hands behind the same `mac` and the same next hop, the tier is told nothing that could show it. Such a route must be removed first, or its holders be named tenants.
 

@@ -20,7 +20,7 @@ The proof covers a client's first packet. Ferry also refuses a retry from the sa
 After a kill, the dead owner's slots refuse new DNS and NTP for 5 s, pings for a minute and other UDP for two, though the tier is empty. New connections may be refused only while capacity is short.
 
 ## Cause
-It is the heir's [quarantine](../../docs/design/after-failover.md#udp-and-echoes), and is on purpose.
+It is the heir's [quarantine](../../docs/design/failover.md#udp-and-echoes), and is on purpose.
 
 ## Fix
 None can exist unless flows outlive their owner. Take two runs with the same death. In one a client had a flow with the dead owner, and in the other it had none. In both it sends the same datagram a second later.

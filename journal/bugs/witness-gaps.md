@@ -25,7 +25,7 @@ Call the fenced worker A, and its successor B. With no leader, B's lease comes b
 Two owners were still possible if a new switch joined the old log and stayed with its leader, or if the copies were led within the 2 s of B's last lease.
 
 ## Fix
-A restarted witness no longer vouches for a log that has restarted too. A leader that can make up half of the witnesses only with restarted ones [calls the roll](../../docs/design/witnesses.md#after-a-power-cut), and renews nobody until it has heard every node that the log lists, or the operator has confirmed it.
+A restarted witness no longer vouches for a log that has restarted too. A leader that can make up half of the witnesses only with restarted ones [calls the roll](../../docs/design/log.md#after-a-power-cut), and renews nobody until it has heard every node that the log lists, or the operator has confirmed it.
 It then logs a resumption, which keeps the switches from any worker that it does not list. [The decision](../decisions/resumption.md) has what the model found.
 
 The two rules of the first fix stay. They guard a tier whose format is 8, and one whose operator has confirmed an old copy by mistake.

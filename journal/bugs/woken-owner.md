@@ -43,7 +43,7 @@ The worker executes the same instructions on the same inputs in both, so it send
 What is left of the 60 ms is the same argument with a clock that is a tenth slow in the first run.
 
 So stale packets cannot be prevented. What can be is that they, or their answers, pass for another flow's. A reply passes only from its flow's own server, and a TCP segment only within its connection's windows. That leaves UDP and echoes from one port to one server.
-No owner gives those [the first eighth of another order](../../docs/design/after-failover.md#which-ports-a-successor-hands-out), and a successor keeps to its own first eighth until a hold-down after the fenced owner is known to have stopped.
+No owner gives those [the first eighth of another order](../../docs/design/failover.md#which-ports-a-successor-hands-out), and a successor keeps to its own first eighth until a hold-down after the fenced owner is known to have stopped.
 
 No fixed wait would do. A dead machine and a paused one are equally silent, and the successor does not know which ports it had. Whenever the successor takes one of them in the first case, the machine can wake just afterwards in the second.
 So it takes the machine's return, another process at its address, or an operator's word.

@@ -3,7 +3,7 @@
 ## The problem
 
 In `harborline` a packet cost 264 ns in a switch, and about 45 more on the worker's side of the rings. The aim was half.
-With [long turns](../../docs/design/turns.md) alone it cost 188 ns at rest, and 335 during a scale. That rise is 3.7 cores, just when the host has none to spare.
+With [long turns](../../docs/design/load.md#turns-and-ticks) alone it cost 188 ns at rest, and 335 during a scale. That rise is 3.7 cores, just when the host has none to spare.
 
 **The aim is missed.** The functions that handle packets fell from 72 ns to 54, and a switch at rest costs 165 to 180 ns.
 A scale raised that by 113 ns and not 147, in a build that also had moves in rounds. On family 25 they take a sixth off a switch's cost.
@@ -48,7 +48,7 @@ That makes about 70 ns. Most of the rest is small functions that run once a turn
 | The program's text on huge pages, shared by all processes* | None: 181 against 178 | no |
 | The switch's heap and stack on huge pages* | 174 against 178. With the text too, 165. | no: it needs an allocator and a stack of our own, and 4 MiB a switch |
 
-A scale also brings the switches 55,000 messages from the leader. Each took a cold turn of its own, which visited all 64 links. The cure is to leave them until the next tick, and belongs with [the ticks](../../docs/design/turns.md).
+A scale also brings the switches 55,000 messages from the leader. Each took a cold turn of its own, which visited all 64 links. The cure is to leave them until the next tick, and belongs with [the ticks](../../docs/design/load.md#turns-and-ticks).
 
 ## The whole
 

@@ -8,7 +8,7 @@ live one. [Halves](port-blocks.md) let an heir take NAT TCP only below a third o
 and TCP's numbers can tell even those apart.
 
 - A closed record lasts 2 s. After it there are nine bytes: a digest of port and remote end, and a deadline.
-- An heir hands out any port at once, and [checks TCP's numbers](../../docs/design/after-failover.md#tcp). Halves, spilling and vouching are deleted (336128c).
+- An heir hands out any port at once, and [checks TCP's numbers](../../docs/design/failover.md#tcp). Halves, spilling and vouching are deleted (336128c).
 
 ## Against the old design
 

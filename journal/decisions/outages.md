@@ -65,7 +65,7 @@ So a successor must now have been in reach for half a lease.
 - **Counting a switch's own pause as an outage.** Its race passed without it. After every host has been paused no worker has a lease, so a switch that wakes finds them all silent anyway. It was deleted.
 
 ## Review
-A review found that the fence and [the witnesses](../../docs/design/witnesses.md) counted differently. Half of the switches can call a worker lost, and it takes over half of the witnesses to store a fence.
+A review found that the fence and [the witnesses](../../docs/design/log.md#witnesses) counted differently. Half of the switches can call a worker lost, and it takes over half of the witnesses to store a fence.
 With one switch of two dead, or two of four, a cut of 4 s put a fence in the log that could not take effect. The leader then refused that worker a lease, so its slots had no server until the switch was back, and then its flows ended.
 The status said all the while that the tier could fail over. Now a coordinator counts as hearing the switches only with a majority of the witnesses, and fences no owner otherwise.
 

@@ -40,7 +40,7 @@ A pause is 50 ms at most, and the queue is longer than that. So nothing that a m
 1. **In the switches, by a window in bytes.** No one size suits both 3 switches and 200. It is now in time: about 20 ms of what the link admits.
 2. **Widening that window as the delay grew** was meant for distant workers. It fed on itself once the worker's socket overflowed, and packets took 1.9 s. The delay now counts for an eighth.
 3. **Sharing the driver's time** between the socket and the connections was enough while all of a move went by TCP. Then a hand-over began to wait for
-   [a marker](../../docs/design/next-hop.md), whose answer comes to the socket that the packets do.
+   [a marker](../../docs/design/move.md#order-as-far-as-the-next-hop), whose answer comes to the socket that the packets do.
 4. **So a worker that is behind reads everything at once,** and queues only the bundles. It costs a copy, but only then. The driver's sharing was deleted.
 
 A wrong guess: that forwarded packets should count towards a worker's capacity, at a discount. The estimate went negative. They are cheap, and now count for nothing.

@@ -21,7 +21,7 @@ Only the last removes the cost of a bundle, rather than making it smaller. But i
 
 ## What was built
 
-[The protocol](../../docs/design/rings.md) has the rules. The choice behind them was to **give the ring the usual case alone**. Whatever is unusual is taken out of the ring and handed to the
+[The protocol](../../docs/design/link.md#rings) has the rules. The choice behind them was to **give the ring the usual case alone**. Whatever is unusual is taken out of the ring and handed to the
 UDP link, which already resends, paces a backlog and probes. So there is one set of rules for trouble, and the ring has none of its own.
 
 - **Held and forwarded packets.** Leaving the read position behind them would block the ring for the length of a move. So the worker lists them, and the switch copies them out.

@@ -13,7 +13,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | A frozen worker sends its last batch on waking, after its heir serves | Open: [woken-owner](../bugs/woken-owner.md) |
 | One stray SYN-ACK in 255 passes an heir's check | Mended: [stray-syn-ack](../bugs/stray-syn-ack.md) |
 | A rewound log may go unnoticed | Open: [rewound-log](../bugs/rewound-log.md) |
-| Two live logs of one tier would send each other's nodes away; a foreign node that only a follower hears holds nothing back | Mended with [rewound-log](../bugs/rewound-log.md#fix) |
+| Two live logs of one tier would send each other's nodes away; a foreign node that only a follower hears holds nothing back | Mended with [rewound-log](../bugs/rewound-log.md#earlier-fixes) |
 | Each restore of a backup prefers the same eighth of the ports | Mended with [late-dns](../bugs/late-dns.md): it still does, but translates no query or ping for a hold-down |
 | A partition with a switch that the owner never heard of ends a flow | Mended: [unknown-switch](../bugs/unknown-switch.md) |
 | A reply that waited over four leases is refused | Mended: [late-reply](../bugs/late-reply.md), and [silent-switch](../bugs/silent-switch.md) |

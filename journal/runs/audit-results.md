@@ -155,7 +155,7 @@ Each of the 27 "lost" packets and 12 "late successors" was refused, but after 64
 **All three runs at 9109b9fe failed.** Each tier shared two cores, of which the host took a sixth, and one was stalled for a third of the run. None doubled, reordered, changed or paused a packet, or gave a port or a slot two owners.
 
 - Seed 287418 reports **two flows remapped and wrongly reset, and that is the audit's error.** Each had sent only a SYN when its owner was killed. The client was seconds behind with its reading, and so sent the SYN again.
-  The successor opened a flow for that, [as it must](../../docs/design/after-failover.md#tcp), and reset the server's answer to the first. No answer to either SYN left the tier, so the client had no connection to be remapped.
+  The successor opened a flow for that, [as it must](../../docs/design/failover.md#tcp), and reset the server's answer to the first. No answer to either SYN left the tier, so the client had no connection to be remapped.
   The checker allowed this only for a connection that was established, and now has a rule for a handshake too. Judged again, the record has no remap and no wrong reset. It still fails for its 89 losses.
   A second reader then [narrowed that rule](../../audit/README.md#can-it-fail). This record was not judged again after that.
 - Seed 569748 **lost 309 packets in silence:** about 60% of what one switch got for one instance in the 200 ms after that switch woke from a freeze of 3.9 s. That instance waited for a core in nine tenths of that time. So they were most likely [shed](../bugs/stall-sheds.md).
@@ -224,7 +224,7 @@ Mixed:
 - **A switch's backlog took 1.75 s to leave** after a partition of 12 s, and 0.75 s after a one-way cut of 2.8 s, where 400 ms are promised. That delayed 544 later packets and the 21 refusals. The path was narrow, and the link went by datagram. Its rate fits [stale-pace](../bugs/stale-pace.md).
 - One burst came over such a link at a packet a millisecond, with no move and no fault on its path, so that 13 packets took 51 to 58 ms. That fits the same bug.
 - Six packets waited for up to 212 ms in a move as two switches were killed, which fits [late-answer](../bugs/late-answer.md).
-- The refusal was of a ping to a server whose replies to a dead flow had waited in a switch that was cut off. By a reading of the code that made an [orphan](../../docs/design/after-failover.md#udp-and-echoes), which bars the server for a timeout from when it is processed.
+- The refusal was of a ping to a server whose replies to a dead flow had waited in a switch that was cut off. By a reading of the code that made an [orphan](../../docs/design/failover.md#udp-and-echoes), which bars the server for a timeout from when it is processed.
   That is [late-orphan](../bugs/late-orphan.md). The audit allows for it in UDP, and not in echoes, and was left as it is.
 
 With the fix of stale-pace, seed 597890 ran again with the same options, for 17 minutes on eight cores of which 0.1% was stolen. It **passed,** with 10 million packets, 267 faults and a longest delay of 29 ms. The late successors had come in the 21st minute.
@@ -246,7 +246,7 @@ Nothing grew in the run on UDP, which had a life of 20 minutes for each kind of 
 - **On rings, the successors of one death refused new UDP for 0.53 s beyond the timeout,** where D49 allows 0.15 s and the audit 0.5. Three refusals fell beyond the audit's allowance. Slots had been moving between the successors a second before, when a cut from the coordinators began.
   That is [a further way to long-quarantine](../bugs/long-quarantine.md#fix), and a2a8ebea has it too.
 - The other two refusals, one in each run, were of pings. The same server had sent a reply to a dead flow of that slot during the quarantine, 8.14 s before, where the timeout is 8 s.
-  That fits an [orphan](../../docs/design/after-failover.md#udp-and-echoes), and is within D49's 0.15 s. So it is most likely **the audit's error:** it allows for orphans in UDP, and not in echoes, and was left as it is.
+  That fits an [orphan](../../docs/design/failover.md#udp-and-echoes), and is within D49's 0.15 s. So it is most likely **the audit's error:** it allows for orphans in UDP, and not in echoes, and was left as it is.
 - **An instance's descriptors rose by four,** in a process of ten minutes that was fenced meanwhile. The medians of its thirds were 74, 78 and 82, and single readings went from 53 to 95.
   Other processes of that instance had 91 and 94 within two minutes of their start, and on UDP one went from 84 to 85 in 21 minutes. So it is most likely no leak, but that is **not traced.**
 

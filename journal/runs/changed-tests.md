@@ -12,7 +12,7 @@ Most were found as strict as before, or as strict about a new rule. These were n
 | A rescale that crowds its source's core must shed nothing for 150 ms, and not 450. Full rings may take 160 ms, and not 100. | Nothing hidden: the product is [worse there](../bugs/crowded-rescale.md). | |
 | `races/detours.rs` allows a worker 116 slots after retries, and not 108. That is the worst value seen. | Relays that gain slots with each retry. | File it, with 108 as the marked test. |
 | Six races of large final copies became two. | [slow-copy](../bugs/slow-copy.md), which now has its own race. | |
-| Three tests of the watermark went with the landmarks (68047fbf). | Diverged rosters, by the two gaps that [the witnesses](../../docs/design/witnesses.md) admit. | A marked race for each gap. |
+| Three tests of the watermark went with the landmarks (68047fbf). | Diverged rosters, by the two gaps that [the witnesses](../../docs/design/log.md#witnesses) admit. | A marked race for each gap. |
 
 ## Changed until a test passed
 

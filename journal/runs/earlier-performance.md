@@ -252,7 +252,7 @@ The floors were measured beside them only as memory: a dependent load took 200 t
 | 25 | 1 | 1 | 1 | 27 | 66 | 84 | 3.0 |
 
 The instances processed every packet that the switches accepted. In each run that lost packets, and in no other, the network had dropped datagrams after they left the tier. Each reordered packet was on a path whose
-barrier ping had gone unanswered for `hold_deadline`. That build waited no longer, and [Ferry now does](../../docs/design/next-hop.md), within [a bound](../bugs/unanswered-release.md).
+barrier ping had gone unanswered for `hold_deadline`. That build waited no longer, and [Ferry now does](../../docs/design/move.md#order-as-far-as-the-next-hop), within [a bound](../bugs/unanswered-release.md).
 
 ## Against the build before rings
 
@@ -304,7 +304,7 @@ Each figure is the median of three runs in ns of CPU a packet, with the range. T
 | --- | --- | --- | --- | --- |
 | the kernel's VXLAN and nftables, with 260,000 flows | 5,019 (5,000 to 5,249) | 1 | 6,019 (5,936 to 6,131) | 1 |
 | Ferry, reading a socket, as it does by default | 2,790 (2,698 to 2,801) | 1.8 | 3,944 (3,931 to 4,423) | 1.5 |
-| Ferry, [reading by AF_XDP](../../docs/design/af-xdp.md) with `--xdp auto` | 1,830 (1,807 to 1,956) | 2.7 | 3,303 (3,036 to 3,375) | 1.8 |
+| Ferry, [reading by AF_XDP](../../docs/design/edge.md#af_xdp) with `--xdp auto` | 1,830 (1,807 to 1,956) | 2.7 | 3,303 (3,036 to 3,375) | 1.8 |
 | the bound: an AF_XDP forwarder on one host, with no NAT | 1,743 (1,688 to 2,090) | 2.9 | 2,349 (2,215 to 2,377) | 2.6 |
 
 One switch of 200, with 192 workers and 125,000 mixed packets a second, took 0.60 cores on a slightly earlier build, which **misses** the target of 0.5. The command is

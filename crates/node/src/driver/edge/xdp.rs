@@ -1,4 +1,4 @@
-//! The edge's fast way in. `docs/design/af-xdp.md` has the design.
+//! The edge's fast way in. `docs/design/edge.md#af_xdp` has the design.
 //!
 //! The UDP socket stays open beside it, for the datagrams that only the kernel can put together. A flow keeps its order
 //! between the two because of three rules:

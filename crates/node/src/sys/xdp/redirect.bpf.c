@@ -1,5 +1,5 @@
 // The XDP program of a switch. It redirects the edge's datagrams to the AF_XDP socket of their receive queue, and leaves
-// all other traffic to the kernel. docs/design/af-xdp.md explains it. After a change, run `make xdp-program`.
+// all other traffic to the kernel. docs/design/edge.md explains it. After a change, run `make xdp-program`.
 #include <linux/bpf.h>
 
 #define SECTION(name) __attribute__((section(name), used))
