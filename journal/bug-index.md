@@ -560,7 +560,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**open**): one upgrade with the NAT log on missed 1,773 packets
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
-- [put-back-at-once](bugs/put-back-at-once.md) (**open**): copies revive a fenced owner within its successor's last lease
+- [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join

@@ -47,8 +47,7 @@ If it revives A, then in the second run U and V are a majority that can revive B
 **A second running copy of the tier has its own owners.** Let the copies start behind a partition, with A, while the original log or a majority of later switches goes on renewing B.
 The copies' side is the second run above. B's side receives what it would if those hosts had died, when it must go on.
 
-## What is still a bug
-Copies that serve within a lease of the originals' stop can give two owners. That could be prevented, so it stays open as [put-back-at-once](put-back-at-once.md).
+Copies that start within a lease of the originals' stop were a separate bug, [put-back-at-once](put-back-at-once.md).
 
 ## A fix that was taken out
 Commits f87fcd2d and 74cb68b2 have a model and a rule: a log that has restarted with most of its witnesses waits until it has heard every node that it lists. By itself that rule allows two owners in the model, through

@@ -12,11 +12,28 @@ A log that is put back together with most of its witnesses looks just like one t
 | Wait for every listed node, and let recovered switches revive no worker that their files lack | Not modelled. | Switches that are put back would stop every instance that has restarted since, even with no partition. |
 | **Wait for every listed node, and then log a resumption that switches do not cross** | One owner in every state. | As the second. One record, and one number in the table. |
 
-The chosen rule gives two owners only while two copies of the tier run at once, and the model shows both ways. The switches are put back once more while the log runs on apart from them (`SecondCopy`), or the copies start before the originals' last lease has run out (`PutBackAtOnce`).
+The chosen rule gives two owners only while two copies of the tier run at once: the switches are put back once more while the log runs on apart from them (`SecondCopy`).
+
+## Waiting out the last lease
+The rule also gave two owners if the copies started before the originals' last lease had run out ([put-back-at-once](../bugs/put-back-at-once.md)). No node can tell that from a real restart, so either one owner or the time to recover must give way.
+
+| option | one owner | cost |
+| --- | --- | --- |
+| Tell the operator to wait three seconds | Only if that is heeded. | None. |
+| Always wait for the operator, and let recovered switches revive nobody | Yes. | An operator after every power cut. |
+| Keep the time of the last renewal in memory that outlives the process | No. The last process may have run on another host. | A write for each round of leases. |
+| **Wait for a lease after the restart** | Yes, in the model and the races. | The times below. |
+
+| in the simulator, from the switches' start | before | with the wait |
+| --- | --- | --- |
+| The log and two switches of three restart, and an instance's lease has lapsed | under 0.3 s | 2.2 s |
+| All switches return after 30 s, with no coordinator | under 2 s | under 2.5 s |
+| The whole tier returns from a power cut | under 5 s | 5.4 s |
+| Switches restart under a log that has run on | under 0.3 s | the same |
+
+The wait was built once and taken out, because eight races on those times failed. A right answer comes before time, so it went back in, and those races now have the longer limits.
 
 ## Wrong guesses
-- **Every such restart can wait out a lease.** That was built, and closed `PutBackAtOnce` in the model: the leader heard the switches for 2.2 s, and a recovered switch revived nobody for as long. Seven races on the time that traffic takes to return then failed.
-  It slowed every real restart, to guard against hosts that are stopped, restored and started within two seconds, behind a partition. That was first filed as a requirement. An independent check found that it can be prevented and so is [a bug, which is open](../bugs/put-back-at-once.md).
 - **A switch's own table shows what it knows.** One that had never restarted, and had missed everything, renewed the unlisted successor and helped to revive the old owner too. So each tells the latest table that any worker has shown it.
 - **A majority of the switches will do, if the others are merely dead.** The model gave two owners in 12 steps. The switch that was not heard knew of the successor, and revived it together with one that had missed everything.
 - **Refusing the other table is enough.** A switch that could not take the successor's table went on renewing it, and revived the old owner. It now revives nobody while it knows that it is behind.

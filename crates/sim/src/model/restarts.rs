@@ -33,9 +33,9 @@ pub enum Flaw {
     TrustBeforeSwitchesHaveIt,
     RenewUntrusted,
     SwitchCrossesResumption,
-    /// The last two are rules for the operator. Here the hosts are stopped for less than a lease,
-    PutBackAtOnce,
-    /// and here the switches are put back once more while the log runs on.
+    ResumeAtOnce,
+    ReviveAtOnce,
+    /// This is a rule for the operator: the switches are put back once more while the log runs on.
     SecondCopy,
 }
 
@@ -62,6 +62,8 @@ type Log = Vec<(Record, bool)>;
 pub struct World {
     log: Log,
     is_put_back: bool,
+    /// No lease has passed since then, or since a switch restarted.
+    has_just_restarted: bool,
     leader: Leader,
     switches: [Switch; SWITCHES],
     workers: [Worker; WORKERS],
@@ -85,6 +87,8 @@ struct Switch {
     is_unled: bool,
     /// For a lease after it has fetched a table, it revives nobody.
     waits: bool,
+    /// Nor does it for a lease after its start, unless a leader has sent it a change.
+    has_just_started: bool,
     /// It has heard of a later table, and could not take it.
     is_behind: bool,
     /// It has renewed a worker whose table the log lacks.
@@ -139,6 +143,7 @@ fn resumption(log: &Log) -> Option<(usize, bool)> {
 impl Switch {
     fn restart(&mut self) {
         (self.is_recovered, self.is_unled) = (true, true);
+        self.has_just_started = true;
         (self.is_behind, self.knows_better) = (false, false);
     }
 
@@ -174,7 +179,7 @@ impl Restarts {
                 let switch = &mut world.switches[id];
                 require(world.leader != Leader::CallsTheRoll || !switch.is_recovered)?;
                 require(world.log.starts_with(&switch.table) && world.log != switch.table)?;
-                (switch.table, switch.is_unled) = (world.log.clone(), false);
+                (switch.table, switch.is_unled, switch.has_just_started) = (world.log.clone(), false, false);
             }
             Action::TellWorker(id) => {
                 require(
@@ -190,6 +195,7 @@ impl Restarts {
             Action::RestartSwitch(id) => {
                 require(world.is_put_back)?;
                 world.switches[id].restart();
+                world.has_just_restarted = true;
             }
             Action::RestartLog => {
                 require(world.log.is_empty() && !world.is_put_back)?;
@@ -207,17 +213,7 @@ impl Restarts {
                     switch.table.truncate(records);
                     switch.restart();
                 }
-                if !self.has(Flaw::PutBackAtOnce) {
-                    // The switches that were not stopped may have gone on renewing.
-                    let renews = |id: usize| {
-                        let (worker, running) =
-                            (&world.workers[id], (0..SWITCHES).filter(|it| switches >> it & 1 == 0));
-                        let voters = running
-                            .filter(|&it| worker.is_leased && world.switches[it].may_renew(id, worker));
-                        voters.fold(0, |all, it| all | 1 << it)
-                    };
-                    self.pass_a_lease(world, [renews(0), renews(1)])?;
-                }
+                world.has_just_restarted = true;
             }
             Action::Trust => self.trust(world)?,
         }
@@ -238,6 +234,7 @@ impl Restarts {
                 let needed = if self.has(Flaw::ResumeWithSwitchUnheard) { MAJORITY } else { SWITCHES };
                 world.count(|it| !it.knows_better && log.starts_with(&it.table)) >= needed
                     && ((0..WORKERS).all(agrees) || self.has(Flaw::ResumeWithWorkerUnheard))
+                    && (!world.has_just_restarted || self.has(Flaw::ResumeAtOnce))
             }
             (Record::Resume, _) => false,
         })?;
@@ -288,6 +285,7 @@ impl Restarts {
             it.may_renew(id, worker)
                 && !(it.is_behind && it.is_unled)
                 && !it.waits
+                && (!it.has_just_started || self.has(Flaw::ReviveAtOnce))
                 && (!it.is_unled || it.table.len() >= worker.table.len())
                 && (!it.is_recovered || lists(&it.table, id))
         };
@@ -310,7 +308,8 @@ impl Restarts {
             world.workers[id].is_leased &= by_leader || voters.len() >= MAJORITY;
             heard.extend(voters.into_iter().map(|switch| (switch, id)));
         }
-        world.switches.iter_mut().for_each(|it| it.waits = false);
+        world.switches.iter_mut().for_each(|it| (it.waits, it.has_just_started) = (false, false));
+        world.has_just_restarted = false;
         for (switch, worker) in heard {
             world.switches[switch].knows_better |= !world.log.starts_with(&world.workers[worker].table);
             // Such a switch fetches the table of a worker that asks it for a lease.
@@ -360,6 +359,7 @@ impl Model for Restarts {
         // Nothing else looks at this, so it would only multiply the states.
         if next.leader != Leader::CallsTheRoll {
             next.switches.iter_mut().for_each(|it| it.knows_better = false);
+            next.has_just_restarted = false;
         }
         // They are alike.
         next.switches.sort();

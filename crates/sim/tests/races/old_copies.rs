@@ -40,11 +40,14 @@ pub fn owners(script: &mut Script, span: Duration) -> Vec<Vec<Site>> {
 }
 
 /// The log is put back too, and is led while only A is heard.
-fn owners_after_a_rewound_log_was_led(meanwhile: impl FnOnce(&mut Script)) -> Vec<Vec<Site>> {
+fn owners_after_a_rewound_log_was_led(
+    unheard_for: Duration,
+    meanwhile: impl FnOnce(&mut Script),
+) -> Vec<Vec<Site>> {
     let mut script = Script::silent(Setup { idle_switches: 3..4, ..Setup::plain(1) }, 0);
     let disks = script.wait(s(1)).world.copy_the_disks();
     let copies = failed_over_since_the_copies(&mut script);
-    script.now(&[B, C], cut(&[SWITCHES, COORDINATORS].concat()), s(9));
+    script.now(&[B, C], cut(&[SWITCHES, COORDINATORS].concat()), unheard_for);
     put_back(script.now(&COORDINATORS, Harm::Crash, s(4)), copies);
     script.world.rewind_the_disks(disks);
     meanwhile(&mut script);
@@ -123,7 +126,7 @@ fn they_hear_a_successor_that_their_files_lack_before_they_revive_anyone() {
 
 #[test]
 fn a_rewound_log_that_is_led_before_the_successor_is_heard_gives_no_second_owner() {
-    let owners = owners_after_a_rewound_log_was_led(|script| {
+    let owners = owners_after_a_rewound_log_was_led(s(9), |script| {
         script.run_on(ms(5800));
         script.now(&COORDINATORS, Harm::Crash, FOR_GOOD);
     });
@@ -137,13 +140,13 @@ fn owners_after_the_switches_change_sides(
     is_confirmed: bool,
     one_more_joins: bool,
 ) -> Vec<Vec<Site>> {
-    owners_after_a_rewound_log_was_led(|script| {
+    owners_after_a_rewound_log_was_led(ms(11_000), |script| {
         let copies = copy_all(script);
         script.now(&[B, C], cut(&[&COORDINATORS[..], &[switch(3)]].concat()), FOR_GOOD).run_on(ms(5100));
         if is_confirmed {
             script.confirm_the_log();
         }
-        script.run_on(ms(700));
+        script.run_on(ms(2700));
         assert_eq!(script.servers(0), &[A][..is_confirmed.into()]);
         if one_more_joins {
             script.world.add_switch(SwitchId(3));

@@ -31,9 +31,10 @@ fn switches_that_restart_in_turn_again_and_again_keep_every_lease() {
 
 #[test]
 fn traffic_returns_when_all_the_switches_do_however_long_they_were_down() {
-    for down in [ms(10), s(1), s(30)] {
+    // Leases that have lapsed wait for the end of any that the switches' last processes gave.
+    for (down, within) in [(ms(10), s(2)), (s(1), s(2)), (s(30), ms(2500))] {
         let mut script = Script::new();
-        script.now(&CONTROL_PLANE, Harm::Crash, s(120)).now(&SWITCHES, Harm::Crash, down).wait(down + s(2));
+        script.now(&CONTROL_PLANE, Harm::Crash, s(120)).now(&SWITCHES, Harm::Crash, down).wait(down + within);
         assert!((0..3).all(|id| passes_through(&mut script, id, 0)), "after {down:?}");
         script.end();
     }

@@ -91,7 +91,7 @@ fn a_host_that_returns_late_ends_the_wait_by_itself() {
 /// The leader waits for C, or for A itself. But the switches recover from their disks, and they need no leader.
 #[test]
 fn an_instance_that_has_run_on_is_revived_by_the_switches_while_the_leader_waits() {
-    for (unheard, harm, within) in [(A, cut(&COORDINATORS), ms(1600)), (C, Harm::Crash, ms(3500))] {
+    for (unheard, harm, within) in [(A, cut(&COORDINATORS), ms(2400)), (C, Harm::Crash, ms(3500))] {
         let mut script = idle_tier();
         script.now(&[unheard], harm, FOR_GOOD).now(&SWITCHES[..2], Harm::Crash, s(6));
         assert_eq!(script.now(&CONTROL_PLANE, Harm::Crash, s(3)).wait(s(6)).servers(0), []);
@@ -214,10 +214,9 @@ fn copies_that_start_a_lease_after_the_originals_stopped_give_no_second_owner() 
     assert_eq!(owners_when_put_back_within(ms(2200)), [[B], [A]]);
 }
 
-// Known issue: journal/bugs/put-back-at-once.md
 #[test]
-#[should_panic(expected = "two owners")]
 fn nor_do_copies_that_start_at_once() {
-    let owners = owners_when_put_back_within(ms(100));
-    assert!(owners.iter().all(|it| it.len() == 1), "two owners: {owners:?}");
+    for down in [10, 100, 400, 1000] {
+        assert_eq!(owners_when_put_back_within(ms(down)), [[B], [A]], "down for {down} ms");
+    }
 }

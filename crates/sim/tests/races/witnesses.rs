@@ -102,7 +102,7 @@ fn a_power_cut_of_the_whole_tier_needs_no_operator_unless_a_host_stays_down() {
         if !dead.is_empty() {
             script.confirm_the_log();
         }
-        assert_eq!(script.wait(s(3)).servers(0).len(), 1, "{}", script.world.transcript);
+        assert_eq!(script.wait(ms(3700)).servers(0).len(), 1, "{}", script.world.transcript);
     }
 }
 

@@ -9,7 +9,8 @@
 //! after a power cut. The leader then:
 //!
 //! 1. Waits until it has heard every node that the log lists, or the operator lets it go on without the rest. A node that
-//!    knows of a later table [stops it](crate::coordinator::state::rewind).
+//!    knows of a later table [stops it](crate::coordinator::state::rewind). It also waits for a lease after each switch's
+//!    first answer, since the process before may have renewed a successor that the log lacks.
 //! 2. Logs a [resumption](ferry_wire::table::RoutingTable::resumption). A switch that has it never goes over to a worker that
 //!    joined after the copy was taken, and for which nobody has therefore waited.
 //! 3. Is trusted, once enough switches have that on their disks.
@@ -30,6 +31,7 @@ use ferry_wire::{NodeId, SwitchId, Time, WorkerId};
 use super::context::LeaderContext;
 use super::witnesses::{self, Witnesses};
 use crate::coordinator::state::ClusterState;
+use crate::timing::with_drift;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 /// The status names no more nodes than this.
@@ -51,6 +53,8 @@ pub struct RollCall {
     /// Each switch's latest answer.
     switches: BTreeMap<SwitchId, Stored>,
     workers: BTreeSet<WorkerId>,
+    /// When the latest of the switches' processes was first heard.
+    heard_at: Time,
     is_confirmed: bool,
 }
 
@@ -59,7 +63,9 @@ impl Resumption {
     pub fn after_restart(now: Time, cluster: &ClusterState) -> Self {
         match cluster.table.format < FORMAT_9 || cluster.table.members.is_empty() {
             true => Self::Trusted,
-            false => Self::CallsTheRoll(Box::new(RollCall { since: now, ..RollCall::default() })),
+            false => {
+                Self::CallsTheRoll(Box::new(RollCall { since: now, heard_at: now, ..RollCall::default() }))
+            }
         }
     }
 
@@ -117,8 +123,9 @@ impl Resumption {
         if let Self::CallsTheRoll(roll) = self
             && witnesses::is_from_listed_disk(context, from, &answer)
             && answer.token.1 >= roll.switches.get(&from).map_or(roll.since, |known| known.token.1)
+            && roll.switches.insert(from, answer).is_none_or(|known| known.process != answer.process)
         {
-            roll.switches.insert(from, answer);
+            roll.heard_at = context.now;
         }
     }
 
@@ -156,10 +163,12 @@ impl Resumption {
     }
 
     /// The record that ends the roll call, once that is due.
-    pub fn decide(&self, &LeaderContext { cluster, head, .. }: &LeaderContext) -> Option<Record> {
+    pub fn decide(&self, &LeaderContext { now, cluster, head, .. }: &LeaderContext) -> Option<Record> {
         let resumed = Record::Resumed { nonce: head.nonce.wrapping_add(cluster.table.version) };
         let Self::CallsTheRoll(roll) = self else { return None };
-        (roll.needs_restarted_witnesses(cluster) && self.unheard(cluster).is_empty()).then_some(resumed)
+        let has_waited = now - roll.heard_at >= with_drift(cluster.timing().lease);
+        (has_waited && roll.needs_restarted_witnesses(cluster) && self.unheard(cluster).is_empty())
+            .then_some(resumed)
     }
 
     pub fn handle_commit(&mut self, context: &LeaderContext, record: &Record, witnesses: &mut Witnesses) {
