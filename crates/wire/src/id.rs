@@ -1,5 +1,7 @@
 //! The names of things.
 
+pub mod request;
+
 use std::fmt;
 
 use serde::{Deserialize, Serialize};

@@ -3,6 +3,7 @@
 mod balancer;
 mod configuring;
 mod egress;
+mod ids;
 mod installed;
 mod lifetime;
 mod narrow;

@@ -111,6 +111,10 @@ impl Vitals {
         }
     }
 
+    pub fn has_joined(&self) -> bool {
+        self.joined.load(Relaxed)
+    }
+
     pub fn readiness(&self) -> Result<(), String> {
         self.health()?;
         let is =

@@ -8,6 +8,7 @@ use std::sync::mpsc::{self, Receiver, SyncSender, TryRecvError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use ferry_wire::id::request::IdRequest;
 use ferry_wire::{FORMATS, NodeId};
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token, Waker};
@@ -20,10 +21,11 @@ use tracing::{debug, error, warn};
 use super::Failure;
 use super::connection::{Connection, max_segment_bytes};
 use super::frame::Hello;
+use super::id_requests::{self, IdRequests};
 use super::late_answers::LateAnswers;
 use super::older_builds::OlderBuilds;
 use crate::counters::Tally;
-use crate::keys::{Contents, Keys, Role};
+use crate::keys::{Contents, Keys, NodeName, Role};
 use crate::sys::descriptors::{self, Ticket};
 
 const TIME_LIMIT: Duration = Duration::from_secs(3);
@@ -58,6 +60,12 @@ pub(super) enum Outcome {
     Unreached(Dial),
 }
 
+/// What a peer says first.
+enum Greeting {
+    Hello(Hello),
+    IdRequest(IdRequest),
+}
+
 /// The node's end of the thread. Dropping it ends the thread, and closes the listener.
 pub(super) struct Handshakes {
     channels: Option<(SyncSender<Dial>, Receiver<Outcome>)>,
@@ -65,6 +73,7 @@ pub(super) struct Handshakes {
     thread: Option<JoinHandle<()>>,
     pub tally: Arc<Mutex<Tally>>,
     pub older_builds: OlderBuilds,
+    pub id_requests: IdRequests,
 }
 
 impl Handshakes {
@@ -80,7 +89,7 @@ impl Handshakes {
         let (dial_sender, dials) = mpsc::sync_channel(QUEUED_DIALS);
         let (outcomes, outcome_receiver) = mpsc::sync_channel(QUEUED_OUTCOMES);
         let tally = Arc::<Mutex<Tally>>::default();
-        let older_builds = OlderBuilds::default();
+        let (older_builds, id_requests) = (OlderBuilds::default(), IdRequests::default());
         let doorman = Doorman {
             me,
             keys,
@@ -91,6 +100,7 @@ impl Handshakes {
             node_waker,
             tally: tally.clone(),
             older_builds: older_builds.clone(),
+            id_requests: id_requests.clone(),
             postponed: Vec::new(),
             pending: BTreeMap::new(),
             late_answers: LateAnswers::default(),
@@ -104,6 +114,7 @@ impl Handshakes {
             thread: Some(thread),
             tally,
             older_builds,
+            id_requests,
         })
     }
 
@@ -145,6 +156,7 @@ struct Doorman {
     node_waker: Arc<Waker>,
     tally: Arc<Mutex<Tally>>,
     older_builds: OlderBuilds,
+    id_requests: IdRequests,
     postponed: Vec<Dial>,
     pending: BTreeMap<Token, Handshake>,
     late_answers: LateAnswers,
@@ -318,18 +330,23 @@ impl Doorman {
         }
     }
 
-    fn end(&mut self, token: Token, end: Result<Hello, Failure>) {
+    fn end(&mut self, token: Token, end: Result<Greeting, Failure>) {
         let Some(Handshake { mut connection, address, dialed, .. }) = self.pending.remove(&token) else {
             return;
         };
         self.poll.registry().deregister(&mut connection.socket).ok();
-        if let Ok(Hello { highest_version: newest, .. }) | Err(Failure::Version(newest)) = end
+        if let Ok(Greeting::Hello(Hello { highest_version: newest, .. })) | Err(Failure::Version(newest)) =
+            end
             && newest < FORMATS.newest
         {
             connection.older_build = Some(self.older_builds.note_call(address.ip()));
         }
         match end {
-            Ok(peer) => self.report(Outcome::Proven { connection, peer, dialed }),
+            Ok(Greeting::Hello(peer)) => self.report(Outcome::Proven { connection, peer, dialed }),
+            Ok(Greeting::IdRequest(request)) => {
+                self.id_requests.add(request, *connection);
+                self.node_waker.wake().ok();
+            }
             Err(failure) => {
                 // Sends TLS's alert, which tells the peer why.
                 connection.flush().ok();
@@ -368,15 +385,19 @@ impl Handshake {
         self.deadline <= now || answer_is_due && self.connection.socket.peer_addr().is_err()
     }
 
-    /// The peer's hello, once it has come and is one that its certificate allows.
-    fn advance(&mut self, me: NodeId) -> Result<Option<Hello>, Failure> {
+    /// The peer's greeting, once it has come and is one that its certificate allows.
+    fn advance(&mut self, me: NodeId) -> Result<Option<Greeting>, Failure> {
         let mut scratch = [0; 2048];
         loop {
             let length = self.connection.read(&mut scratch)?;
             self.connection.flush()?;
             if let Some(frame) = self.connection.frames.next_frame()? {
+                if let Some(request) = frame.strip_prefix(id_requests::PREFIX) {
+                    let request = ferry_wire::decode(request).map_err(|_| Failure::Malformed)?;
+                    return self.check_id_request(request, me).map(|()| Some(Greeting::IdRequest(request)));
+                }
                 let hello = Hello::decode(frame)?;
-                return self.check(hello.node, me).map(|()| Some(hello));
+                return self.check(hello.node, me).map(|()| Some(Greeting::Hello(hello)));
             }
             if self.connection.bytes_read > BYTE_LIMIT {
                 return Err(Failure::Oversized);
@@ -387,13 +408,25 @@ impl Handshake {
         }
     }
 
+    fn certificate(&self) -> Option<Contents> {
+        Contents::of(self.connection.tls.peer_certificates()?.first()?).ok()
+    }
+
+    /// An instance whose certificate names it may ask only for that id.
+    fn check_id_request(&self, request: IdRequest, me: NodeId) -> Result<(), Failure> {
+        let allows = |certificate: Contents| match request.wanted {
+            Some(id) => certificate.allows(NodeName { role: Role::Instance, id: id.0 }),
+            None => certificate.node().is_none() && certificate.names.contains(Role::Instance.dns_name()),
+        };
+        let is_allowed = matches!(me, NodeId::Coordinator(_)) && self.certificate().is_some_and(allows);
+        is_allowed.then_some(()).ok_or(Failure::Role)
+    }
+
     fn check(&mut self, peer: NodeId, me: NodeId) -> Result<(), Failure> {
         use NodeId::{Coordinator, Switch, Worker};
 
-        let certificate = self.connection.tls.peer_certificates().and_then(<[_]>::first);
-        let contents = certificate.and_then(|certificate| Contents::of(certificate).ok());
         self.connection.generation =
-            contents.filter(|it| it.allows(peer.into())).ok_or(Failure::Role)?.generation;
+            self.certificate().filter(|it| it.allows(peer.into())).ok_or(Failure::Role)?.generation;
         match (self.dialed, peer, me) {
             (Some(dial), ..) if dial.to != peer => Err(Failure::WrongNode),
             (Some(_), ..) | (None, Switch(_) | Worker(_), Coordinator(_)) | (None, Worker(_), Worker(_)) => {

@@ -9,6 +9,7 @@ mod connection;
 mod failure;
 pub mod frame;
 mod handshakes;
+mod id_requests;
 mod late_answers;
 mod link;
 mod older_builds;
@@ -35,6 +36,7 @@ use self::connection::Connection;
 pub use self::failure::Failure;
 use self::frame::{Hello, MAX_FRAME_BYTES, SpareRoom};
 use self::handshakes::{Dial, Handshakes, Outcome};
+pub use self::id_requests::{IdRequests, ask_for_id};
 use self::link::{Dialing, Link, Name, Open, Origin};
 pub use self::older_builds::OlderBuilds;
 use self::rekeying::{REPORT, Rekeying};
@@ -107,6 +109,10 @@ impl Streams {
 
     pub fn older_builds(&self) -> OlderBuilds {
         self.handshakes.older_builds.clone()
+    }
+
+    pub fn id_requests(&self) -> IdRequests {
+        self.handshakes.id_requests.clone()
     }
 
     /// Whether [`Self::receive`] has left something for later, which the descriptor will not announce.
