@@ -458,6 +458,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## The NAT log
 
 - [lost-found](bugs/lost-found.md): one unreadable folder stops `ferry prune` and `ferry who`
+- [missing-in-upgrade](bugs/missing-in-upgrade.md) (**requirement**): an upgraded instance refuses new flows while its NAT log's disk stalls
 - [nat-log-outage](bugs/nat-log-outage.md): a power cut or a very long stall loses NAT log lines
 - [nat-log-sync](bugs/nat-log-sync.md): the NAT log repeats a failed sync as if that saved the data
 - [sigterm-full-disk](bugs/sigterm-full-disk.md): an instance that exits drops its unwritten NAT log in silence
@@ -558,7 +559,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
-- [missing-in-upgrade](bugs/missing-in-upgrade.md) (**open**): one upgrade with the NAT log on missed 1,773 packets
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
