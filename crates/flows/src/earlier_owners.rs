@@ -1,5 +1,8 @@
-//! Which of a slot's earlier owners [may still send](ferry_wire::fenced) from their old ports.
+//! Which of a slot's earlier owners [may still send](ferry_wire::fenced) from their old ports, and since when the slot has not been
+//! [clean](ferry_wire::port_orders).
 
+use ferry_wire::format::FORMAT_9;
+use ferry_wire::port_orders::DeathsSinceClean;
 use ferry_wire::table::{PORT_ORDERS, RoutingTable};
 use ferry_wire::{Epoch, SlotId};
 use foldhash::HashMap;
@@ -12,6 +15,9 @@ pub struct EarlierOwners {
     deaths: Vec<u8>,
     /// The same as it was under each such owner.
     may_send: HashMap<SlotId, Vec<u8>>,
+    since_clean: DeathsSinceClean,
+    /// False before format 9, and while some slot has too few ports.
+    can_be_clean: bool,
 }
 
 /// Which ports are in doubt, because an earlier owner's UDP or its answers may still use them.
@@ -38,12 +44,24 @@ impl EarlierOwners {
             .max()
             .unwrap_or(PortsInDoubt::None)
     }
+
+    /// None unless the table has this owner's failover, and so all that the dead owners can have known.
+    pub fn deaths_since_clean(&self, slot: SlotId, deaths: u8) -> Option<u8> {
+        (self.can_be_clean && self.deaths.get(slot.index()) == Some(&deaths))
+            .then(|| self.since_clean.of(slot))
+    }
+
+    /// Whether this owner is to say when the slot is clean.
+    pub fn awaits_report(&self, slot: SlotId, deaths: u8) -> bool {
+        self.deaths_since_clean(slot, deaths).is_some_and(|it| it > 0)
+    }
 }
 
 impl Policy {
-    /// Whether the table has a failover that [`Self::follow_failovers`] has yet to take in.
+    /// Whether the table has a failover, or a clean slot, that [`Self::follow_failovers`] has yet to take in.
     pub fn lacks_failovers_of(&self, table: &RoutingTable) -> bool {
         self.earlier_owners.deaths != table.deaths
+            || self.earlier_owners.since_clean != table.deaths_since_clean
     }
 
     pub fn follow_failovers(&mut self, table: &RoutingTable) {
@@ -51,7 +69,12 @@ impl Policy {
         for &(slot, deaths) in table.fenced_workers.iter().flat_map(|it| &it.slots) {
             may_send.entry(slot).or_default().push(deaths);
         }
-        self.earlier_owners = EarlierOwners { deaths: table.deaths.clone(), may_send };
+        self.earlier_owners = EarlierOwners {
+            deaths: table.deaths.clone(),
+            may_send,
+            since_clean: table.deaths_since_clean.clone(),
+            can_be_clean: table.format >= FORMAT_9 && !table.has_too_few_ports(),
+        };
         // Until the slots are dealt out, the table does not say whether an earlier tier had them.
         let is_undealt = table.slots.iter().all(|it| it.epoch == Epoch(0));
         self.udp_backends.follows_lost_log = table.former_backends.follows_lost_log || is_undealt;

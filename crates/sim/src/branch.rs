@@ -96,6 +96,10 @@ pub enum Branch {
     LinkOverflowed,
     /// A slot had given up on a silent switch, which then delivered a packet whose flow had ended.
     LatePacketRefused,
+    /// A dead owner's UDP flow was still live when its client, having been refused, got a new one.
+    ReturnedAfterRefusal,
+    /// The log had a slot clean again after a death.
+    SlotClean,
 }
 
 impl Branch {
@@ -109,6 +113,9 @@ impl Branch {
     /// Those that only the [wider](crate::Wider) seeds can reach.
     pub const OF_WIDER: [Self; 4] =
         [Self::LatePacketRefused, Self::QueryPortReused, Self::ConnectionReopened, Self::LinkOverflowed];
+
+    /// Those that only the seeds from [`RETRIES`](crate::RETRIES) on are sure to reach.
+    pub const OF_RETRIES: [Self; 2] = [Self::ReturnedAfterRefusal, Self::SlotClean];
 
     pub const OF_RINGS: [Self; 2] = [Self::RingSpilled, Self::RingClosed];
 

@@ -223,6 +223,8 @@ pub enum Record {
     SendersHeld(Vec<[std::net::SocketAddrV4; 2]>),
     /// Since format 9.
     FencedNews(crate::fenced::FencedNews),
+    /// Their owners have found them [clean](crate::port_orders). Since format 9.
+    SlotsClean(Vec<SlotId>),
     /// The operator has confirmed the configuration of a tier that takes over from a lost log. Since format 9.
     Confirmed {
         /// The version of each survivor's configuration that the leader knew, by its history.

@@ -13,6 +13,7 @@ use ferry_wire::packet::{Protocol, icmp};
 
 use super::Slot;
 use super::quarantine::service_port;
+use super::refusals::Orphans;
 use crate::aliases::Aliases;
 use crate::balance::Candidate;
 use crate::clock::Deadline;
@@ -51,13 +52,14 @@ impl Slot {
     /// A client that came through the NAT has few other ports. So its query keeps its own, if its identifier tells its answer
     /// from the other VIP's.
     ///
-    /// A successor knows of no earlier lookup, so it passes over a backend that may still answer one for another VIP.
+    /// A successor knows of no earlier lookup, so it passes over a backend that may still answer one for another VIP. A backend
+    /// that has only ever had this VIP is safe for it, whatever that still sends.
     pub(super) fn choose_backend(
         &mut self,
         key: &Key,
         opening: &mut Tracker,
         replaced: Option<Place>,
-        may_be_orphan: bool,
+        orphans: Orphans,
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<Flow, Discard> {
@@ -72,10 +74,14 @@ impl Slot {
             balance::choose(&service.candidates, service.hashed_part(connection), &hasher, usable).copied()
         };
         let heard_ns = self.heard_before_ns(key.class(), now_ns, cx);
+        let is_vips_own =
+            |backend| self.sends_only_for((network, backend), [connection.source, vip.address], &cx.policy);
         let is_trusted = |backend| {
             key.kind != Kind::BalancedUdp
                 || self.quarantine.trusts(service_port(network, backend), vip.address, heard_ns, &cx.policy)
+                    && (orphans != Orphans::Unknown || is_vips_own(backend))
         };
+        let may_be_orphan = orphans != Orphans::None;
         let best = |usable: &dyn Fn(SocketAddr) -> bool| match service.affinity {
             Affinity::None => best_of(&|backend| usable(backend) && is_trusted(backend)),
             Affinity::ClientIp => {
@@ -85,7 +91,7 @@ impl Slot {
         let is_free = |backend, query_id, gives_way: fn(&Record) -> bool| {
             let flow = to(self.aliases().of(backend, &hasher));
             self.rival(&flow, replaced, now_ns, cx).is_none_or(gives_way)
-                && !(may_be_orphan && self.has_orphan(&flow, backend, now_ns, cx))
+                && !(may_be_orphan && self.has_orphan(&flow, backend, now_ns, cx) && !is_vips_own(backend))
                 && !self.meets_other_vips_stream(&flow, backend, query_id, now_ns, cx)
         };
         let unchanged = best(&|it| is_free(it, None, |_| false))

@@ -26,7 +26,9 @@ impl Slot {
                 self.may_answer_earlier_query(place, lookup, payload, now_ns, cx)
             }
             Way::FromBackend => self.may_answer_other_vip(place, lookup, payload, now_ns, cx),
-            Way::FromTenant | Way::ToVip => false,
+            Way::FromTenant | Way::ToVip => {
+                return self.check_sent_since_refusal(place, &lookup.key, now_ns, cx);
+            }
         };
         if may_answer_another {
             self.follow_stream(lookup, payload, now_ns, cx);

@@ -4,6 +4,7 @@
 //! may pass on a flow that lasts longer, and nothing else may use a lookup to get round its own, longer quarantine.
 
 use super::Slot;
+use super::refusals::Orphans;
 use crate::queries::Queries;
 use crate::record::Key;
 use crate::table::Place;
@@ -28,9 +29,11 @@ impl Slot {
             (true, false) => {
                 let class = self.quarantine.class_of(key, false, &cx.policy);
                 let heard_ns = self.heard_before_ns(class, now_ns, cx);
-                let may_be_lost = self.may_be_orphan(key, class, heard_ns, &cx.policy)
-                    && !self.lets_in(key, class, heard_ns, now_ns, cx);
-                if may_be_lost { Err(Discard::Quarantine) } else { Ok(()) }
+                // The lookup's port was not chosen to avoid unknown orphans.
+                match self.admit(key, class, heard_ns, now_ns, cx)? {
+                    Orphans::Unknown => Err(Discard::Quarantine),
+                    Orphans::None | Orphans::Noted => Ok(()),
+                }
             }
             // Any packet of a VPN may look like a query by chance. Two in a row show a resolver.
             (false, true) if record.tcp.queries() == Queries::ONE_REFUSED => {

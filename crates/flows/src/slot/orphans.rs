@@ -6,8 +6,8 @@
 //! Anyone can forge orphans. So a slot tells only so many apart, then as many more by their hosts, and remembers the
 //! rest by group: a flood bars more flows, and takes no more memory.
 //!
-//! A server may never fall silent. So after the quarantine a slot holds down each port to which an orphan sends, and
-//! remembers each client that it has refused. That one has had word, and may have another port, or another backend.
+//! A server may never fall silent. So a client that [has been refused](super::refusals) may have a flow all the same, and
+//! after the quarantine a slot holds down each port to which an orphan sends.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
@@ -32,12 +32,7 @@ const ANY_ORPHANS_PORT: u8 = 9;
 const MOST_TOLD_APART: [u32; 2] = [1 << 12, 1 << 13];
 const GROUPS: u64 = 1 << 13;
 
-/// These lie among the hold-downs. A chance match of a digest would let a client in untold, so it takes two.
-const TOLD: [u8; 2] = [5, 6];
-const JUST_TOLD: u8 = 7;
-/// How long a refusal is given to reach its client.
-const TELLING_NS: u64 = 1_000_000_000;
-/// In each class: of the clients that are refused within one timeout, and of orphans' ports in all. A slot that has more
+/// How many ports of orphans are noted in each class. A slot that has more
 /// public ports than this may note as many as it has, since each can have had a flow. Beyond that it holds a port down
 /// towards all servers that have orphans. Of backends' orphans it may note as many as it has room for flows.
 const MOST_NOTES: u32 = 1 << 12;
@@ -50,8 +45,8 @@ pub struct Notes {
     /// Until then, an orphan may send to a port that is not held down.
     unknown_ports: Deadline,
     /// How many refusals have been noted in the timeout that ends then.
-    refusals: u32,
-    counted_until: Deadline,
+    pub(super) refusals: u32,
+    pub(super) counted_until: Deadline,
 }
 
 impl Slot {
@@ -63,10 +58,15 @@ impl Slot {
     /// The same for a backend's UDP, unless the slot knows that only other backends have orphans with this client.
     pub(super) fn may_be_backends_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
         let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
-        let knows_all = !self.quarantine.is_in_force(Class::Udp, at_ns)
-            && self.quarantine.notes.is_none_or(|it| it[Class::Udp as usize].unknown_ports.has_passed(at_ns));
         self.may_be_orphan(key, Class::Udp, at_ns, policy)
-            && (!knows_all || self.ports.has_stream(client, backend, at_ns, policy))
+            && (!self.knows_orphans(Class::Udp, at_ns)
+                || self.ports.has_stream(client, backend, at_ns, policy))
+    }
+
+    /// Whether the port or the backend of every orphan that was live at `at_ns` has been noted.
+    pub(super) fn knows_orphans(&self, class: Class, at_ns: u64) -> bool {
+        !self.quarantine.is_in_force(class, at_ns)
+            && self.quarantine.notes.is_none_or(|it| it[class as usize].unknown_ports.has_passed(at_ns))
     }
 
     fn has_noted_orphan(&self, key: &Key, class: Class, at_ns: u64, policy: &Policy) -> bool {
@@ -135,45 +135,9 @@ impl Slot {
             && opening.queries().is_dns_or_ntp()
             && !self.quarantine.is_in_force(Class::DnsNtp, heard_ns)
     }
-
-    /// Whether a new flow that could be an orphan may open all the same. If not, its client is about to be told.
-    ///
-    /// Every packet that reached the tier before `heard_ns` has been seen, and this one came no sooner.
-    pub(super) fn lets_in(
-        &mut self,
-        key: &Key,
-        class: Class,
-        heard_ns: u64,
-        now_ns: u64,
-        cx: &Context,
-    ) -> bool {
-        let policy = &cx.policy;
-        if self.quarantine.is_in_force(class, heard_ns) {
-            return false;
-        }
-        let (notes, hold_downs) =
-            (&mut self.quarantine.notes.get_or_insert_default()[class as usize], &mut self.ports.hold_downs);
-        let Tuple { source, destination } = self.ports.aliases.real_tuple(key.tuple);
-        let digest = |purpose| policy.hasher.digest(of_class(purpose, class), source, destination);
-        let (told, just_told) = (TOLD.map(digest), digest(JUST_TOLD));
-        if told.iter().all(|&digest| hold_downs.contains(digest, now_ns)) {
-            return !hold_downs.contains(just_told, cx.earliest_ns(now_ns))
-                && notes.unknown_ports.has_passed(heard_ns);
-        }
-        // No longer than a new flow lasts, so that word of one loss is never taken for word of the next.
-        let until = Deadline::after(now_ns, policy.waits.idle[class as usize].as_ns());
-        if notes.counted_until.has_passed(now_ns) {
-            (notes.refusals, notes.counted_until) = (0, until);
-        }
-        if policy.router_address_for(source).is_some() && take_one(&mut notes.refusals, MOST_NOTES) {
-            told.into_iter().for_each(|digest| hold_downs.insert(digest, until));
-            hold_downs.insert(just_told, Deadline::after(now_ns, TELLING_NS));
-        }
-        false
-    }
 }
 
-fn take_one(notes: &mut u32, most: u32) -> bool {
+pub(super) fn take_one(notes: &mut u32, most: u32) -> bool {
     let has_room = *notes < most;
     *notes += u32::from(has_room);
     has_room
@@ -198,6 +162,6 @@ fn of_port(port: SocketAddrV4, class: Class, policy: &Policy) -> u64 {
 }
 
 /// Each class has its own timeout, and so its own digests.
-fn of_class(purpose: u8, class: Class) -> u8 {
+pub(super) fn of_class(purpose: u8, class: Class) -> u8 {
     purpose | (class as u8) << 4
 }

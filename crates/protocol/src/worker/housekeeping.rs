@@ -132,6 +132,16 @@ impl Life<'_> {
             {
                 self.membership.tell_coordinators(News::SilentSwitches(silent));
             }
+            let table = self.membership.table();
+            if !table.deaths_since_clean.are_all_clean() {
+                let report =
+                    |slot| Some((slot, slots.get(slot).filter(|it| !it.held)?.flows.report_clean(cx)?));
+                let (configured, slots) =
+                    (table.configured, Vec::from_iter(slots.owned().filter_map(report)));
+                if !slots.is_empty() {
+                    self.membership.tell_leader(News::CleanSlots { configured, slots });
+                }
+            }
             let Counts { reporter, refused, dropped, .. } = self.counts;
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
                 self.membership.tell_coordinators(news);
