@@ -141,6 +141,7 @@ pub struct Traffic {
     pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
     lopsided: bool,
+    retries: bool,
     wider: Vec<Wider>,
     /// What [`Wider::Queries`] sends to port 53.
     pub(crate) at_dns_port: Class,
@@ -178,6 +179,7 @@ impl Traffic {
             switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
             lopsided: setup.lopsided,
+            retries: setup.retries,
             wider: setup.wider.clone(),
             at_dns_port: Class::AtDnsPort,
             connections: Vec::new(),
@@ -223,7 +225,7 @@ impl Traffic {
         } else {
             self.open(slot, nat, tcp)
         };
-        if self.wider.contains(&Wider::LongFaults) {
+        if self.wider.contains(&Wider::LongFaults) || self.retries {
             let lasting = self.open.iter().filter(|&&flow| self.connections[flow].lasts).count();
             self.connections[flow].lasts = lasting < MOST_LASTING && (!tcp || self.dice.percent(30));
         }
@@ -630,6 +632,7 @@ impl Traffic {
     pub fn receive(&mut self, seen: Seen) {
         match seen {
             Seen::Refusal { flow, to: SERVER, .. } if self.connections[flow].quiet_end == Some(CLIENT) => {}
+            Seen::Refusal { flow, .. } if self.retries && !self.connections[flow].flow.tcp => {}
             // Some hosts take no notice, which is how a flow could come to be remapped.
             Seen::Refusal { flow, .. } if self.dice.percent(50) => self.open.retain(|&open| open != flow),
             Seen::Refusal { .. } | Seen::Ended(_) => {}

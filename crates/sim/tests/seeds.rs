@@ -27,7 +27,7 @@ fn a_sample_of_seeds_passes_and_reaches_every_rare_branch() {
     let mut missed = survey.branches.missed();
     missed.retain(|branch| !Branch::OF_SWITCHES.contains(branch) && !OF_LOPSIDED.contains(branch));
     missed.retain(|branch| !Branch::OF_OVERLOAD.contains(branch) && !Branch::OF_RINGS.contains(branch));
-    missed.retain(|branch| !Branch::OF_WIDER.contains(branch));
+    missed.retain(|branch| !Branch::OF_WIDER.contains(branch) && !Branch::OF_RETRIES.contains(branch));
     assert_eq!(missed, [], "\n{}", survey.branches);
 }
 
@@ -179,6 +179,24 @@ fn a_sample_of_seeds_with_lopsided_traffic_passes_and_has_streams() {
     let survey = survey(LOPSIDED_FROM..LOPSIDED_FROM + SAMPLE / 3, None, threads());
     assert_eq!(survey.failures, [].into());
     assert!(OF_LOPSIDED.iter().all(|&branch| survey.branches.runs(branch) > 0), "{}", survey.branches);
+}
+
+#[test]
+fn clients_that_try_again_while_owners_keep_dying_are_let_in_and_never_remapped_untold() {
+    for (others, count) in [
+        (0, 500),
+        (LOPSIDED_FROM, 200),
+        (FEW_PORTS_FROM, 50),
+        (HOUSEKEEPING_FROM + ON_RINGS, 100),
+        (Wider::Tenants.seeds() + Wider::Queries.seeds(), 100),
+        (Wider::Tenants.seeds() + ferry_sim::FOLDED + LOPSIDED_FROM, 100),
+        (Wider::SilentSwitches.seeds() + LOPSIDED_FROM, 100),
+    ] {
+        let first = ferry_sim::RETRIES + others;
+        let survey = survey(first..first + count, None, threads());
+        assert_eq!(survey.failures, [].into());
+        assert!(Branch::OF_RETRIES.iter().all(|&it| survey.branches.runs(it) > 0), "{}", survey.branches);
+    }
 }
 
 #[test]
