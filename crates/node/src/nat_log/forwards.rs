@@ -9,31 +9,16 @@ use std::net::{SocketAddr, SocketAddrV4};
 use std::time::{Duration, SystemTime};
 
 use ferry_flows::Policy;
-use ferry_wire::config::{BackendState, VipProtocol};
+use ferry_wire::config::BackendState;
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Identity, SlotId, Time};
 use serde::{Deserialize, Serialize};
 
+use super::entry::{Forward, Target};
 use super::history::Change;
 use super::{Entry, History, Window};
 
 const REPEAT_EVERY: Duration = Duration::from_hours(1);
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(super) struct Forward {
-    pub mapping: SocketAddrV4,
-    /// A VIP that has been removed has none.
-    pub to: Vec<Target>,
-}
-
-/// One backend of a VIP.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Target {
-    pub backend: SocketAddr,
-    pub protocol: VipProtocol,
-    /// None if it is on `edge.backends_vni`.
-    pub tenant: Option<String>,
-}
 
 /// A stretch of time in which a port led to one backend. A connection that opened then may have lasted longer.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,10 +9,9 @@
 use std::collections::{BTreeMap, BTreeSet, LinkedList, VecDeque};
 use std::mem;
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
-use std::sync::{Arc, OnceLock};
 use std::thread::Thread;
 use std::time::Duration;
 
@@ -27,8 +26,8 @@ use tracing::error;
 use super::forwards::Forwards;
 use super::scribe::Scribe;
 use super::spool::{self, Spool};
+use super::troubles::Troubles;
 use super::{Entry, recover};
-use crate::metrics::Sheet;
 
 /// Several seconds' worth, at ten thousand new connections a second.
 const QUEUED_ENTRIES: usize = 1 << 16;
@@ -96,19 +95,6 @@ impl Listing {
         let begins_at = last + LIST_FLOWS_EVERY;
         Self { begins_at, step_at: begins_at, slot: SlotId(0), from: 0 }
     }
-}
-
-#[derive(Default)]
-pub struct Troubles {
-    pub(super) worker: WorkerId,
-    pub(super) lost: AtomicU64,
-    pub(super) errors: AtomicU64,
-    /// How many entries are on the disk.
-    pub(super) saved: AtomicU64,
-    /// Whether new flows wait for their lines.
-    pub(super) waits: bool,
-    /// It is called whenever `saved` has risen.
-    pub wake_worker: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 impl Recorder {
@@ -371,13 +357,5 @@ impl Recorder {
     fn count_loss(&mut self) {
         self.lost += 1;
         self.troubles.lost.fetch_add(1, Relaxed);
-    }
-}
-
-impl Troubles {
-    pub fn write(&self, sheet: &mut Sheet) {
-        for (name, count) in [("nat_log_lost_total", &self.lost), ("nat_log_errors_total", &self.errors)] {
-            sheet.add("worker", name, &[("worker", &self.worker)], count.load(Relaxed));
-        }
     }
 }

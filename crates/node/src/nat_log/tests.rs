@@ -10,16 +10,19 @@ use std::fs;
 use std::io::Write;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use ferry_flows::PortNote;
 use ferry_wire::Time;
 use ferry_wire::event::Event;
 use ferry_wire::packet::Protocol;
+use ferry_wire::survey::Ends;
+use ferry_wire::{Epoch, Identity, SlotId};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
 use super::chain::Chain;
+use super::entry::Forward;
 use super::scribe::Scribe;
 use super::*;
 
