@@ -7,9 +7,10 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::barrier_ping::BarrierPing;
 
-use super::PATHS_PER_HOP;
 use super::path::Path;
+use crate::LIVENESS_PROBE_PORT;
 
+pub const PATHS_PER_HOP: usize = LIVENESS_PROBE_PORT + 1;
 /// A next hop is *late* once so many answers in a row have taken longer than a hold can wait. A router whose processor is
 /// busy answers only some pings in time, and a retry does help there.
 const LATE_AFTER: u8 = 16;

@@ -9,9 +9,10 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::barrier_ping::BarrierPing;
 
-use super::probes::PROBE_EVERY;
 use crate::pause::LAST_TRY;
 
+/// How often each next hop is probed,
+pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// One in so many probes is a pair. A next hop that answers both has answers to spare for other workers.
 const PAIR_EVERY: u32 = 4;
 pub const MIN_RETRANSMIT: Duration = Duration::from_millis(2);

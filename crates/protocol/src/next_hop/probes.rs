@@ -7,13 +7,11 @@ use std::time::Duration;
 use ferry_wire::table::Version;
 use ferry_wire::{NodeId, Owner, Time};
 
-use super::path::Path;
+use super::path::{PROBE_EVERY, Path};
 use super::{NextHops, Pending};
 use crate::EgressPath;
 use crate::membership::Membership;
 
-/// How often each next hop is probed,
-pub const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// unless there are so many that probes would come closer than this. Those with a health check are not among them.
 const PROBE_GAP: Duration = Duration::from_millis(5);
 /// A new worker gets no slots until it has probed every next hop, so first probes may come this close.
