@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::config::{Connectionless, VipEdit, VipName};
+pub use crate::config_change::ConfigChange;
 use crate::confirmation::{Confirmation, Review};
+pub use crate::failover::ForeignNode;
 use crate::log::{Abort, Move};
 use crate::problems::Problem;
 use crate::selector::Selector;
@@ -433,17 +435,6 @@ pub enum Fate {
     Dropped,
 }
 
-/// A node that reports to these coordinators, and takes no orders from them. It may be serving.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-pub struct ForeignNode {
-    /// Such as `switch 2`, or `worker 3.0` for the first thread of instance 3.
-    pub node: String,
-    pub identity: Identity,
-    /// None until it has said.
-    #[schema(value_type = Option<String>)]
-    pub address: Option<SocketAddr>,
-}
-
 impl Status {
     /// How many instances have slots.
     pub fn serving(&self) -> usize {
@@ -653,18 +644,6 @@ pub struct Failover {
     pub unix_us: u64,
     pub slots: u32,
     pub successors: BTreeSet<InstanceId>,
-}
-
-/// One change of the configuration.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
-pub struct ConfigChange {
-    pub unix_us: u64,
-    /// Who made it, as the request said.
-    pub author: Option<String>,
-    /// The revision that it replaced.
-    pub replaced: String,
-    /// What it added, removed and changed, one line for each. A long list is cut short.
-    pub differences: Vec<String>,
 }
 
 /// A move that has closed, by a flip or a rollback.

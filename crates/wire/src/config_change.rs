@@ -3,10 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hasher;
 
+use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use siphasher::sip::SipHasher13;
+use utoipa::ToSchema;
 
-use crate::api::ConfigChange;
 use crate::removal::{self, Removal};
 use crate::tenant::Tenant;
 use crate::{Config, ConfigFile};
@@ -20,6 +21,18 @@ const SAME_HOSTS: &str = ", since their new route seems to lead to other hosts; 
     new, list these hosts in the old gateway's `speaks_for`";
 /// A refusal lists no more than this. The log keeps each refusal, so it must be short.
 const SHOWN_LINES: usize = 8;
+
+/// One change of the configuration.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct ConfigChange {
+    pub unix_us: u64,
+    /// Who made it, as the request said.
+    pub author: Option<String>,
+    /// The revision that it replaced.
+    pub replaced: String,
+    /// What it added, removed and changed, one line for each. A long list is cut short.
+    pub differences: Vec<String>,
+}
 
 impl Config {
     /// Names this configuration, as an ETag does. It depends on nothing else, so it survives a restore of the log.

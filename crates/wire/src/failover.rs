@@ -1,11 +1,12 @@
 //! What the status says while the leader holds a failover back.
 
 use std::fmt;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::InstanceId;
+use crate::{Identity, InstanceId};
 
 /// Instances that are out of reach, and keep their slots and flows for now.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -40,4 +41,15 @@ impl fmt::Display for FailoverHold {
             None => write!(f, "; no other instance can take the slots"),
         }
     }
+}
+
+/// A node that reports to these coordinators, and takes no orders from them. It may be serving.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+pub struct ForeignNode {
+    /// Such as `switch 2`, or `worker 3.0` for the first thread of instance 3.
+    pub node: String,
+    pub identity: Identity,
+    /// None until it has said.
+    #[schema(value_type = Option<String>)]
+    pub address: Option<SocketAddr>,
 }

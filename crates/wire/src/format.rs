@@ -12,7 +12,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Config, ConfigError, ENCODING};
+use crate::ENCODING;
 
 /// The newest format that this build speaks. Raise it with the first addition after a release.
 pub const VERSION: u8 = FORMAT_9 + cfg!(feature = "next-format") as u8;
@@ -116,25 +116,4 @@ impl Upgrade {
 /// Until it is set, the value that has it is then encoded exactly as the last release encoded it.
 pub fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     *value == T::default()
-}
-
-impl Config {
-    /// Refuses a key that came with a later format than the active one, unless it has its default.
-    pub fn validate_format(&self, active: u8) -> Result<(), ConfigError> {
-        // Each key since the first tagged format, with the format that brought it, and whether it is set.
-        let keys: &[(&str, u8, bool)] = &[
-            ("tenants.*.home_slots", FORMAT_9, self.tenants.iter().any(|it| it.tenant.home_slots.is_some())),
-            #[cfg(feature = "next-format")]
-            ("limits.rehearsal", 10, !is_default(&self.limits.rehearsal)),
-        ];
-        match keys.iter().find(|&&(_, since, is_set)| is_set && since > active) {
-            Some(&(key, since, _)) => Err(ConfigError::new(
-                key,
-                format!(
-                    "needs format {since}, and the tier has {active}; run `ferry upgrade finalize` first"
-                ),
-            )),
-            None => Ok(()),
-        }
-    }
 }

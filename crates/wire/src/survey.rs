@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
-use crate::api::ForeignNode;
 use crate::config::TakenPorts;
+use crate::failover::ForeignNode;
 use crate::packet::Protocol;
 use crate::selector::Selector;
 use crate::table::Version;

@@ -1,15 +1,17 @@
 //! What makes a configuration one that every node can run, and a change to it one that a live tier can take.
 
+mod checks;
+
 use std::collections::BTreeSet;
-use std::fmt::Debug;
-use std::net::IpAddr;
-use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 
+use self::checks::fixed;
+pub(crate) use self::checks::{Checked, at_most, require, unicast};
+pub use self::checks::{ConfigError, within};
 use crate::config::{Autoscale, Edge, Limits, Route, TimingConfig};
-use crate::packet::ip::is_one_host;
+use crate::format::FORMAT_9;
 use crate::packet::ipv6;
 use crate::{Config, Side, WorkerId};
 
@@ -23,25 +25,6 @@ const MAX_NEXT_HOPS: usize = 16_384;
 const MAX_PEERS: usize = 4096;
 /// Encoded. A table with this much fits one frame. One write to the log may have three copies, and has room for 32 MiB.
 pub const MAX_CONFIG_BYTES: usize = 9 << 20;
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{field}: {fix}")]
-pub struct ConfigError {
-    pub field: String,
-    pub fix: String,
-}
-
-pub(crate) type Checked = Result<(), ConfigError>;
-
-impl ConfigError {
-    pub fn new(field: impl Into<String>, fix: impl Into<String>) -> Self {
-        Self { field: field.into(), fix: fix.into() }
-    }
-
-    pub fn inside(self, parent: impl std::fmt::Display) -> Self {
-        Self { field: format!("{parent}.{}", self.field), ..self }
-    }
-}
 
 impl Config {
     pub fn validate(&self) -> Checked {
@@ -65,6 +48,25 @@ impl Config {
             "the configuration would take {size} KiB; keep to {most} KiB, with fewer routes, next hops or backends"
         );
         require(size <= most, "tenants", fix)
+    }
+
+    /// Refuses a key that came with a later format than the active one, unless it has its default.
+    pub fn validate_format(&self, active: u8) -> Checked {
+        // Each key since the first tagged format, with the format that brought it, and whether it is set.
+        let keys: &[(&str, u8, bool)] = &[
+            ("tenants.*.home_slots", FORMAT_9, self.tenants.iter().any(|it| it.tenant.home_slots.is_some())),
+            #[cfg(feature = "next-format")]
+            ("limits.rehearsal", 10, !crate::format::is_default(&self.limits.rehearsal)),
+        ];
+        match keys.iter().find(|&&(_, since, is_set)| is_set && since > active) {
+            Some(&(key, since, _)) => Err(ConfigError::new(
+                key,
+                format!(
+                    "needs format {since}, and the tier has {active}; run `ferry upgrade finalize` first"
+                ),
+            )),
+            None => Ok(()),
+        }
     }
 
     /// Checks this configuration, and that a tier which runs `old` can change to it.
@@ -212,28 +214,4 @@ impl Autoscale {
         within("target_busy", self.target_busy, 0.1..=0.8)?;
         within("shrink_after", self.shrink_after, Duration::from_secs(1)..=Duration::from_hours(7 * 24))
     }
-}
-
-pub(crate) fn require(holds: bool, field: impl Into<String>, fix: impl Into<String>) -> Checked {
-    if holds { Ok(()) } else { Err(ConfigError::new(field, fix)) }
-}
-
-pub fn within<T: PartialOrd + Debug>(field: &str, value: T, range: RangeInclusive<T>) -> Checked {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    let fix = format!("is {value:?}; set it between {:?} and {:?}", range.start(), range.end());
-    Err(ConfigError::new(field, fix))
-}
-
-pub(crate) fn at_most(field: &str, count: usize, most: usize, what: &str) -> Checked {
-    require(count <= most, field, format!("has {count} {what}; keep to {most}"))
-}
-
-fn fixed<T: PartialEq + Debug>(field: &str, new: T, old: T) -> Checked {
-    require(new == old, field, format!("is fixed for the life of a tier; leave it at {old:?}"))
-}
-
-pub(crate) fn unicast(field: &str, address: IpAddr) -> Checked {
-    require(is_one_host(address), field, format!("{address} names no one host; use a unicast address"))
 }
