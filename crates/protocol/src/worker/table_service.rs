@@ -1,28 +1,14 @@
 //! A worker's part when a switch [catches up](crate::switch::catch_up): it says how far it has come, and sends its table.
 
+mod state;
+
 use ferry_wire::catch_up::{PART_BYTES, TablePart, TableQuery, TableStatus, WINDOW_BYTES};
 use ferry_wire::datagram::Header;
-use ferry_wire::table::Version;
 use ferry_wire::{NodeId, Peer, SwitchId, Time};
 
+use self::state::Encoded;
+pub use self::state::TableService;
 use super::{Life, State};
-
-/// The encoded table is kept while switches ask for it, since a large one takes milliseconds to encode.
-#[derive(Default)]
-pub struct TableService(Option<Encoded>);
-
-struct Encoded {
-    version: Version,
-    format: u8,
-    bytes: Vec<u8>,
-    kept_until: Time,
-}
-
-impl TableService {
-    pub fn expire(&mut self, now: Time) {
-        self.0.take_if(|it| now > it.kept_until);
-    }
-}
 
 impl Life<'_> {
     #[cold]

@@ -1,14 +1,14 @@
 //! A worker counts its named tenants' ports, for their [quotas](ferry_flows::Quotas), and reports them to the leader.
 
-use std::collections::BTreeMap;
+mod state;
+
 use std::time::Duration;
 
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
-use ferry_wire::table::Version;
-use ferry_wire::tenant::{Counts, Totals, Usage};
-use ferry_wire::{TenantId, Time};
+use ferry_wire::tenant::{Counts, Totals};
 
+pub use self::state::TenantCensus;
 use super::{Life, State};
 
 /// From the end of one count to the start of the next.
@@ -17,38 +17,6 @@ const COUNT_EVERY: Duration = Duration::from_secs(1);
 const RECORDS_PER_STEP: u32 = 8192;
 /// Each line of a report puts off the next one by this much, so the leader hears of a thousand tenants a second from a worker.
 const GAP_PER_TENANT: Duration = Duration::from_millis(1);
-
-#[derive(Default)]
-pub struct TenantCensus {
-    count_at: Time,
-    report_at: Time,
-    /// The version of the table with which the count that is under way began.
-    began_in: Version,
-    /// The refusals that are reported under `number` until the log has them, so that each is counted once whoever leads.
-    unlogged: Vec<(TenantId, u64)>,
-    number: u64,
-    /// Those that have come since.
-    unreported: BTreeMap<TenantId, u64>,
-}
-
-impl TenantCensus {
-    fn counts(&mut self, slots: u32, report: &[Usage], fullest_slots: Vec<(TenantId, u8)>) -> Counts {
-        for usage in report.iter().filter(|usage| usage.refused > 0) {
-            *self.unreported.entry(usage.tenant).or_default() += u64::from(usage.refused);
-        }
-        if self.unlogged.is_empty() && !self.unreported.is_empty() {
-            self.unlogged.extend(std::mem::take(&mut self.unreported));
-            self.number += 1;
-        }
-        Counts {
-            slots,
-            fullest_slots,
-            number: self.number,
-            refusals: self.unlogged.clone(),
-            ..Counts::default()
-        }
-    }
-}
 
 impl Life<'_> {
     pub(super) fn handle_tenant_totals(&mut self, totals: &Totals) {

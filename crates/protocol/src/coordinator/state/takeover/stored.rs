@@ -1,0 +1,38 @@
+//! What the log keeps of the history that this one takes over from.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use ferry_wire::SwitchId;
+use ferry_wire::log::Predecessor;
+use ferry_wire::table::Version;
+use serde::{Deserialize, Serialize};
+
+/// What the log knows of earlier histories, until this one has dealt out its slots.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Takeover {
+    pub from: Predecessor,
+    /// Those of its switches that are known not to be running, whoever names them later.
+    pub(in crate::coordinator) stopped: BTreeSet<(SwitchId, Option<SocketAddr>)>,
+    /// The version of the table that this history was restored from, unless it was founded from a file.
+    #[serde(default)]
+    pub backup_version: Option<Version>,
+    /// Rises with each change, from which the wait begins again.
+    pub(in crate::coordinator) revision: u32,
+    /// None until the operator has confirmed the configuration. Then it has the version of each survivor's that the leader knew
+    /// at the time, by its history. Since format 9.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub confirmed: Option<BTreeMap<u64, Version>>,
+}
+
+impl Takeover {
+    /// Those that are not known to have stopped.
+    pub fn switches(&self) -> impl Iterator<Item = (SwitchId, Option<SocketAddr>)> {
+        self.from.switches.iter().copied().filter(|&(id, had)| {
+            let is_it = |&(stopped, at): &(SwitchId, Option<_>)| {
+                stopped == id && at.zip(had).is_none_or(|(at, had)| at == had)
+            };
+            !self.stopped.iter().any(is_it)
+        })
+    }
+}

@@ -1,0 +1,53 @@
+//! What a switch remembers of the leases that it has renewed.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use ferry_wire::removal::hand_over::HandOver;
+use ferry_wire::roster::{Roster, SwitchSet};
+use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::voters::Vote;
+use ferry_wire::{Owner, Time, WorkerId};
+
+use crate::age::overflow::Overflow;
+use crate::readiness::gossip::LatelyReady;
+
+#[derive(Default)]
+pub struct Renewals {
+    pub(super) granted: Vec<Grant>,
+    /// Of the table by which the last was granted.
+    pub(super) version: Version,
+    /// Of the latest table that any asker has had.
+    pub newest: Version,
+    /// As of the last change of the members.
+    pub(super) roster: Roster,
+    /// When the last datagram that this turn read from the edge had arrived. Any that it left came later.
+    pub unread_since: Option<Time>,
+    /// Where each worker that has no link last asked from. It may have joined since this switch heard a leader.
+    pub unlisted: BTreeMap<WorkerId, SocketAddr>,
+    pub(super) gossip: LatelyReady,
+    pub overflow: Overflow,
+    /// Until then it revives no lease that has lapsed.
+    pub revives_from: Time,
+    /// It has recovered from the file of a process that was leaving.
+    pub may_have_resigned: bool,
+}
+
+pub(super) struct Grant {
+    pub(super) to: (Owner, SocketAddr),
+    pub(super) asked_at: Time,
+    pub(super) votes: Vec<Vote>,
+    /// The asker's table is newer, so packets for its slots may still be on other workers' links.
+    pub(super) is_ahead: bool,
+    pub(super) roster: Option<Roster>,
+    pub(super) knows_no_newcomer: bool,
+    pub(super) ready_elsewhere: SwitchSet,
+    /// Some of the hand-overs that the asker's table lacks.
+    pub(super) missed: Vec<(Version, HandOver)>,
+}
+
+impl Renewals {
+    pub fn follow(&mut self, table: &RoutingTable) {
+        self.roster = Roster::of(table);
+    }
+}
