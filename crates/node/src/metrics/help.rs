@@ -32,7 +32,7 @@ pub fn of(name: &str) -> Option<&'static str> {
         "least_route_mtu_bytes" => "The largest inner packet that fits every route.",
         "dropped_total" => "Packets dropped with no answer.",
         "datagrams_received_total" => "Datagrams read from the sockets.",
-        "datagrams_sent_total" => "Datagrams written to the sockets.",
+        "datagrams_sent_total" => "Datagrams written to the sockets, or left to a relay or the multiplexer.",
         "datagrams_rejected_total" => {
             "Datagrams that were forged, replayed, or for another life of this node."
         }
