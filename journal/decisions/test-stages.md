@@ -24,3 +24,13 @@ The incremental build also had line tables, and left 6 GB of its own files. So `
 ## A wrong guess
 Every tier was believed to have a random loopback address. The tests of keys use 127.40.0.1, and five of them failed as soon as two ran at once. A fixed address in a later test would do the same, but only now and then.
 So each test in a lane has its own network namespace. Where none can be made, they run one at a time.
+
+## On 32 idle cores
+At c7a89452 a fresh clone took 894 s: 181 to build and lint, 238 for computing, 177 for the lanes and 298 for the scenarios. An earlier run took 878 s, against a goal of 840. The log showed three places where cores stood idle or did needless work.
+
+- **The build is a chain of crates,** so it leaves many cores idle. Tests that read no clock now start as soon as their binary is built, below the compiler's priority. The races have the lowest, since they are many and short, and so fill the end of the stage.
+- **A test of 46 s began last** among the lanes, and ran alone for most of that. The long ones now begin first.
+- **Line tables** were compiled and linked into every binary. `make test` leaves them out.
+
+A profile of the seeds and the races is flat: `memmove` has 5%, the allocator about 8%, and no function of ours over 4.3%. So no small change to the simulator would save much.
+The scenarios were left as they are, one at a time on the whole machine, since that is part of their conditions.
