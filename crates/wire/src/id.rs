@@ -7,7 +7,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::table::Version;
+/// Counts the changes to a table. Version 0 is no table at all.
+pub type Version = u64;
 
 macro_rules! number {
     ($(#[$doc:meta])* $name:ident($repr:ty)) => {
