@@ -3,11 +3,9 @@
 
 use std::time::Duration;
 
-use ferry_flows::Cause;
 use ferry_wire::Time;
 
 use super::{Life, State};
-use crate::Counter;
 
 /// In one step a worker sends so many resets and ICMP errors of its own accord,
 const NOTICES_PER_STEP: usize = 32;
@@ -40,12 +38,4 @@ impl Life<'_> {
         *ending_at = self.now + STEP_EVERY;
         *ending_at
     }
-}
-
-pub fn counters(state: Option<&State>) -> impl Iterator<Item = Counter> {
-    Cause::ALL.into_iter().map(move |(cause, reason)| Counter {
-        name: "ended_flows_total",
-        reason: Some(reason),
-        value: state.map_or(0, |state| state.cx.ended[cause as usize]),
-    })
 }
