@@ -105,8 +105,8 @@ impl Transcript {
                 "backends up: {:?}",
                 Vec::from_iter(verdicts.iter().map(|(it, up)| (it.address, up)))
             )),
-            Record::Leaving { owner } => step(format_args!("leaving {}", Life(*owner))),
-            Record::Left { owner } => step(format_args!("left {}", Life(*owner))),
+            Record::Leaving { owner } => step(format_args!("leaving {}", OwnerName(*owner))),
+            Record::Left { owner } => step(format_args!("left {}", OwnerName(*owner))),
             Record::Forgot { switch } => step(format_args!("forgot switch {switch}")),
             Record::SwitchLeft { switch } => step(format_args!("left switch {switch}")),
             Record::VotersProposed { switches } => {
@@ -116,10 +116,10 @@ impl Transcript {
             Record::VotersAdopted => step(format_args!("adopted voters")),
             Record::VotersExpired { .. } => step(format_args!("former voters end")),
             Record::Joined { node, .. } => step(format_args!("joined {node}")),
-            Record::Fenced { owner } => step(format_args!("fenced {}", Life(*owner))),
-            Record::Expired { owner } => step(format_args!("expired {}", Life(*owner))),
+            Record::Fenced { owner } => step(format_args!("fenced {}", OwnerName(*owner))),
+            Record::Expired { owner } => step(format_args!("expired {}", OwnerName(*owner))),
             Record::Inherited { epoch, successor, slots } => {
-                step(format_args!("inherited e{epoch}: {} by {}", Slots(slots), Life(*successor)))
+                step(format_args!("inherited e{epoch}: {} by {}", Slots(slots), OwnerName(*successor)))
             }
             Record::Began { goal: Goal::Autoscale { instances, why }, .. } => {
                 step(format_args!("began Autoscale({instances}): {why}"))
@@ -130,7 +130,7 @@ impl Transcript {
                 step(format_args!("ended {outcome:?}: {why}"))
             }
             Record::Planned(Move { epoch, source, destination, slots }) => {
-                let (source, destination) = (Life(*source), Life(*destination));
+                let (source, destination) = (OwnerName(*source), OwnerName(*destination));
                 step(format_args!("planned e{epoch}: {} from {source} to {destination}", Slots(slots)))
             }
             Record::Granted { epoch } => step(format_args!("granted e{epoch}")),
@@ -151,9 +151,9 @@ pub fn seconds(at: Time) -> f64 {
 }
 
 /// A worker and its incarnation.
-pub struct Life(pub Owner);
+pub struct OwnerName(pub Owner);
 
-impl fmt::Display for Life {
+impl fmt::Display for OwnerName {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}#{}", self.0.worker, self.0.incarnation)
     }

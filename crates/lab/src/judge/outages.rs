@@ -7,7 +7,7 @@ use ferry_node::local::Process;
 use ferry_wire::{CoordinatorId, Owner, SlotId, SwitchId, Time};
 
 use super::availability::Reach;
-use super::service::{Life, Service};
+use super::service::{Service, WorkerRecord};
 use super::timeline::Timeline;
 use crate::check::Span;
 use crate::recording::{Fault, Harm, Recording};
@@ -28,7 +28,7 @@ pub struct Death {
 
 pub fn deaths(recording: &Recording, timeline: &Timeline, service: &Service) -> Vec<Death> {
     let reach = Reach::new(recording, timeline, service);
-    let death = |(&owner, life): (&Owner, &Life)| {
+    let death = |(&owner, life): (&Owner, &WorkerRecord)| {
         let fenced = timeline.history.fenced.get(&owner).copied();
         let (at, by_step) = match (life.killed, fenced) {
             (Some(killed), fenced) if fenced.is_none_or(|fenced| killed <= fenced) => (killed, true),

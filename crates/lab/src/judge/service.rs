@@ -13,14 +13,14 @@ use crate::recording::{Harm, Recording};
 
 #[derive(Default)]
 pub struct Service {
-    pub lives: BTreeMap<Owner, Life>,
+    pub lives: BTreeMap<Owner, WorkerRecord>,
     /// For each slot, in the order of their beginnings.
     stints: BTreeMap<SlotId, Vec<Stint>>,
     holds: Vec<Hold>,
 }
 
 #[derive(Default)]
-pub struct Life {
+pub struct WorkerRecord {
     pub joined: Time,
     pub killed: Option<Time>,
     /// When it learned of its fence.

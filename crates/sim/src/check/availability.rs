@@ -11,7 +11,7 @@ use ferry_wire::event::Event;
 use ferry_wire::{Owner, Time};
 
 use super::{Checker, Promise};
-use crate::transcript::Life;
+use crate::transcript::OwnerName;
 use crate::world::node::Node;
 
 #[derive(Default)]
@@ -64,7 +64,7 @@ impl Checker {
         if is_unjustified && !is_another_in_reach && self.cluster.holdings.contains_key(&fenced) {
             let what = format!(
                 "{} lost its flows, though no other worker was in reach while it was not",
-                Life(fenced)
+                OwnerName(fenced)
             );
             self.fail(Promise::Available, what);
         }

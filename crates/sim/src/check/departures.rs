@@ -4,7 +4,7 @@ use ferry_wire::log::Record;
 use ferry_wire::table::Placement;
 
 use super::{Checker, Promise};
-use crate::transcript::Life;
+use crate::transcript::OwnerName;
 use crate::world::node::Node;
 
 impl Checker {
@@ -17,7 +17,7 @@ impl Checker {
             Record::Left { owner } if cluster.holdings.contains_key(&owner) => (owner, "still has slots"),
             _ => return,
         };
-        self.fail(Promise::Steps, format!("{} is leaving, and {wrong}", Life(owner)));
+        self.fail(Promise::Steps, format!("{} is leaving, and {wrong}", OwnerName(owner)));
     }
 
     /// A worker's process ends of its own accord. It may own only what it inherited and never heard of.
@@ -28,7 +28,7 @@ impl Checker {
             if self.cluster.table.slots.iter().any(moved_here)
                 || node.counters().get("packets_total") > 0 && !self.troubles.on_data_path
             {
-                self.fail(Promise::NothingLost, format!("{} exits while the table lists it", Life(me)));
+                self.fail(Promise::NothingLost, format!("{} exits while the table lists it", OwnerName(me)));
             }
         }
         self.allow_for_a_restart(node.id);

@@ -16,7 +16,7 @@ use ferry_wire::{Epoch, NodeId, Owner, SlotId, Time};
 use super::packets::LONGEST_PAUSE;
 use super::{Checker, Promise};
 use crate::fault::Cue;
-use crate::transcript::Life;
+use crate::transcript::OwnerName;
 use crate::world::node::Node;
 use crate::{Branch, us};
 
@@ -83,10 +83,10 @@ impl Checker {
             }
         }
         if let Some((slot, owner)) = usurped {
-            let owner = owner.map_or("nobody".into(), |owner| Life(owner).to_string());
+            let owner = owner.map_or("nobody".into(), |owner| OwnerName(owner).to_string());
             self.fail(
                 Promise::OneOwner,
-                format!("{} serves slot {slot}, which belongs to {owner}", Life(me)),
+                format!("{} serves slot {slot}, which belongs to {owner}", OwnerName(me)),
             );
         } else if serves {
             self.sends(node);
@@ -96,7 +96,7 @@ impl Checker {
     /// A worker has packets to send, or would have.
     pub fn sends(&mut self, node: &Node) {
         if let Some(me) = self.life_of(node).filter(|&me| self.cluster.is_expired(me)) {
-            self.fail(Promise::OneOwner, format!("{} serves after its expiry", Life(me)));
+            self.fail(Promise::OneOwner, format!("{} serves after its expiry", OwnerName(me)));
         }
     }
 
@@ -141,7 +141,10 @@ impl Checker {
         match *event {
             Event::Leased { until } => {
                 if until - when > self.setup.config.timing.lease {
-                    self.fail(Promise::OneOwner, format!("{} took a lease of {:?}", Life(me), until - when));
+                    self.fail(
+                        Promise::OneOwner,
+                        format!("{} took a lease of {:?}", OwnerName(me), until - when),
+                    );
                 }
                 let last = self.owners.leases.insert(me, until);
                 if last.is_some_and(|last| last < when) && self.cluster.is_member(me) {
@@ -215,7 +218,7 @@ impl Checker {
             () if rolled_back && self.cluster.is_member(by) => "after the rollback",
             () => return,
         };
-        self.fail(Promise::Steps, format!("{} released e{epoch} {wrong}", Life(by)));
+        self.fail(Promise::Steps, format!("{} released e{epoch} {wrong}", OwnerName(by)));
     }
 
     pub(super) fn judge_step(&mut self, record: &Record) {

@@ -3,7 +3,7 @@
 use ferry_wire::{NodeId, Owner};
 
 use crate::ms;
-use crate::transcript::Life;
+use crate::transcript::OwnerName;
 use crate::world::World;
 use crate::world::node::{Node, Role};
 
@@ -17,12 +17,12 @@ pub fn settled(world: &World) -> Result<(), String> {
         return Err(format!("e{epoch} is still open"));
     }
     if let Some(&owner) = cluster.fenced.keys().next() {
-        return Err(format!("{} has not expired", Life(owner)));
+        return Err(format!("{} has not expired", OwnerName(owner)));
     }
     if let Some(&dead) =
         cluster.holdings.keys().find(|&&owner| owner != Owner::NOBODY && !cluster.is_member(owner))
     {
-        return Err(format!("the slots of {} have no heir", Life(dead)));
+        return Err(format!("the slots of {} have no heir", OwnerName(dead)));
     }
     super::voters::are_settled(cluster, &world.nodes)?;
     world

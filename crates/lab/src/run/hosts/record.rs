@@ -21,7 +21,7 @@ const OUTAGE: Duration = PROBE_EVERY.saturating_mul(OUTAGE_PROBES as u32);
 const RAGGED_EDGE: Duration = OUTAGE;
 
 /// One run of a host's command.
-pub struct Life {
+pub struct HostRun {
     pub joined: Time,
     pub echoes: Vec<Echo>,
     /// When some host of the traffic could not reach it.
@@ -45,10 +45,10 @@ impl Account {
         &mut self,
         name: &str,
         processes: BTreeSet<Process>,
-        lives: &[Life],
+        lives: &[HostRun],
         gone: bool,
     ) -> Result<()> {
-        let clock = |life: &Life| Some((life.joined, Clock::new(&life.echoes)?));
+        let clock = |life: &HostRun| Some((life.joined, Clock::new(&life.echoes)?));
         let clocks = lives.iter().map(clock).collect::<Option<Vec<_>>>();
         let clocks =
             clocks.with_context(|| format!("the clock of {name} jumped, or it answered no probe"))?;
@@ -109,7 +109,7 @@ impl Account {
     }
 }
 
-fn outages(lives: &[Life], gone: bool) -> Vec<(Outage, Span)> {
+fn outages(lives: &[HostRun], gone: bool) -> Vec<(Outage, Span)> {
     let mut outages = Vec::new();
     for (index, life) in lives.iter().enumerate() {
         for cut in cuts(&life.echoes) {
@@ -137,13 +137,13 @@ mod tests {
     }
 
     /// A probe each 10 ms, and none is answered before `awake`.
-    fn life(numbers: impl Iterator<Item = u64>, awake: u64) -> Life {
+    fn life(numbers: impl Iterator<Item = u64>, awake: u64) -> HostRun {
         let echo = |number: u64| {
             let at = ms((number * 10).max(awake));
             Echo { probe: Probe { number, sent: ms(number * 10) }, theirs: at, heard: at }
         };
         let echoes: Vec<_> = numbers.map(echo).collect();
-        Life { joined: echoes[0].probe.sent, echoes, cuts_from_traffic: Vec::new(), busy: None }
+        HostRun { joined: echoes[0].probe.sent, echoes, cuts_from_traffic: Vec::new(), busy: None }
     }
 
     #[test]
@@ -154,14 +154,14 @@ mod tests {
     #[test]
     fn a_partition_lasts_while_any_traffic_is_cut_off_by_it() {
         let cuts_from_traffic = vec![Span::between(ms(1020), ms(2100)), Span::between(ms(2500), ms(2900))];
-        let life = Life { cuts_from_traffic, ..life((0..=100).chain(200..=300), 0) };
+        let life = HostRun { cuts_from_traffic, ..life((0..=100).chain(200..=300), 0) };
         assert_eq!(outages(&[life], false), [(Outage::Partition, Span::between(ms(1000), ms(2100)))]);
     }
 
     #[test]
     fn a_long_cut_from_the_traffic_does_not_hide_behind_a_short_partition() {
         let cuts_from_traffic = vec![Span::between(ms(100), ms(2900))];
-        let life = Life { cuts_from_traffic, ..life((0..=100).chain(200..=300), 0) };
+        let life = HostRun { cuts_from_traffic, ..life((0..=100).chain(200..=300), 0) };
         assert_eq!(outages(&[life], false), [(Outage::Partition, Span::between(ms(750), ms(2250)))]);
     }
 

@@ -42,13 +42,13 @@ struct State {
     run: u64,
     digest: u64,
     /// In order, for each host of the list.
-    lives: BTreeMap<IpAddr, Vec<Life>>,
+    lives: BTreeMap<IpAddr, Vec<ConnectedHost>>,
     trouble: Option<(IpAddr, String)>,
     /// When the hosts of the traffic could not reach some life.
     cuts: Vec<(u64, Span)>,
 }
 
-struct Life {
+struct ConnectedHost {
     id: u64,
     joined: Time,
     stream: TcpStream,
@@ -141,7 +141,7 @@ impl<'a> Roster<'a> {
                 let used = life.take(|answer| matches!(answer, ToDirector::Used(..)));
                 (used.is_some() || self.is_gone(life)).then_some(used)
             })?;
-            let seen = |life: &Life| record::Life {
+            let seen = |life: &ConnectedHost| record::HostRun {
                 joined: life.joined,
                 echoes: self.prober.echoes(life.id),
                 cuts_from_traffic: cuts
@@ -164,7 +164,7 @@ impl<'a> Roster<'a> {
         Ok(account)
     }
 
-    fn is_gone(&self, life: &Life) -> bool {
+    fn is_gone(&self, life: &ConnectedHost) -> bool {
         let last = self.prober.echoes(life.id).pop();
         let (number, heard) = last.map_or((0, life.joined), |echo| (echo.probe.number, echo.heard));
         self.prober.rounds() > number + OUTAGE_PROBES && now() - heard > GONE_AFTER
@@ -191,7 +191,12 @@ impl<'a> Roster<'a> {
     }
 
     /// Until the host's latest life gives something.
-    fn wait_for<T>(&self, host: IpAddr, what: &str, give: impl Fn(&mut Life) -> Option<T>) -> Result<T> {
+    fn wait_for<T>(
+        &self,
+        host: IpAddr,
+        what: &str,
+        give: impl Fn(&mut ConnectedHost) -> Option<T>,
+    ) -> Result<T> {
         let deadline = Instant::now() + TIMEOUT;
         loop {
             if let Some(given) = self.state.lock().latest(host).and_then(&give) {
@@ -213,7 +218,7 @@ impl Drop for Roster<'_> {
 }
 
 impl State {
-    fn latest(&mut self, host: IpAddr) -> Option<&mut Life> {
+    fn latest(&mut self, host: IpAddr) -> Option<&mut ConnectedHost> {
         self.lives.get_mut(&host)?.last_mut()
     }
 
@@ -224,12 +229,12 @@ impl State {
             bail!(why);
         };
         say(&stream, &ToHost::Welcome { run: self.run });
-        lives.push(Life { id, joined: now(), stream, offset_ns: 0, answers: Vec::new() });
+        lives.push(ConnectedHost { id, joined: now(), stream, offset_ns: 0, answers: Vec::new() });
         Ok(())
     }
 }
 
-impl Life {
+impl ConnectedHost {
     fn take(&mut self, wanted: fn(&ToDirector) -> bool) -> Option<ToDirector> {
         self.answers.extract_if(.., |answer| wanted(answer)).next()
     }
