@@ -4,32 +4,24 @@ import collections
 import concurrent.futures
 import contextlib
 import ctypes
+import shlex
 import socket
 import struct
+from pathlib import Path
 
 from rig import *
 
 FAR, BACKEND, RETIRED = "198.18.0.2", "172.16.0.2", "172.16.0.3"
 HOSTS = {"tenant": (TENANTS, "10.0.0"), "router": (OUTSIDE, "100.64.0"), "backend": (BACKENDS, "172.16.0")}
+HOSTS_SH = Path(__file__).resolve().parents[2] / "hosts.sh"
 
 
 def attach(host, vni, network):
-    on = f"ip netns exec {host}"
-    shell(f"""
-        ip netns add {host}
-        ip link add {host} type veth peer name underlay netns {host}
-        ip address add 192.0.2.1 peer 192.0.2.1{vni} dev {host}
-        ip link set {host} up
-        {on} ip link set lo up
-        {on} ip address add 192.0.2.1{vni} peer 192.0.2.1 dev underlay
-        {on} ip link set underlay up
-        {on} ip link add vxlan address 02:00:00:00:00:01 mtu 1450 type vxlan id {vni} remote 192.0.2.1 dstport {EDGE_PORT + vni - 1} nolearning
-        {on} ip address add {network}.2/24 dev vxlan
-        {on} ip link set vxlan up
-        {on} ip neighbour add {network}.1 lladdr 02:fe:00:00:00:01 dev vxlan
-        {on} ip route add default via {network}.1
-        {{ ethtool -K {host} gro on; {on} ethtool -K underlay tx off; {on} ethtool -K vxlan tx off; }} > /dev/null
-    """)
+    script = f"""source "$0"; add_host {host}; lay_cable {host} 1{vni}; plug_in {host}
+        add_tunnel {host} 02:00:00:00:00:01 1450 {vni} {EDGE_PORT + vni - 1} {network}.2/24 nolearning
+        pin_gateway {host} {network}.1; on {host} ip route add default via {network}.1
+        keep_order {host}; turn_offload_off {host}"""
+    shell(shlex.join(["bash", "-ec", script, str(HOSTS_SH)]))
 
 
 def network():
