@@ -210,6 +210,9 @@ fn a_hold_that_has_borrowed_leaves_room_for_a_neighbours_stall() {
         setup.config.limits.switch_store = ByteSize::kib(128);
         setup.config.limits.switch_store_total = ByteSize::kib(total_kib);
         let mut script = Script::silent(setup, 0);
+        // As the tier starts, the answer to a ping may reach a switch that has yet to join.
+        let dropped = |script: &Script| SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
+        let at_start = dropped(&script);
         script.wait(s(1)).grow().wait(s(2));
         [1, 0].into_iter().for_each(|slot| _ = script.world.traffic.open(SlotId(slot), true, false));
         let [other, heavy] = [0, 1].map(|slot| script.servers(slot)[0]);
@@ -224,8 +227,7 @@ fn a_hold_that_has_borrowed_leaves_room_for_a_neighbours_stall() {
             script.flood(1);
             since_stall += 1;
         }
-        let dropped = SWITCHES.map(|switch| script.counter(switch, "dropped_total"));
-        assert_eq!(dropped, [0; 3], "with a stall at {stall_at_kib} of {total_kib} KiB");
+        assert_eq!(dropped(&script), at_start, "with a stall at {stall_at_kib} of {total_kib} KiB");
     }
 }
 
