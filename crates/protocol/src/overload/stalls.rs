@@ -33,6 +33,10 @@ impl Stalls {
         let lost_s = (stall + moves).as_secs_f32() - LEAST_GAIN * ran.as_secs_f32();
         self.backlog_if_full +=
             ran.div_duration_f32(MEMORY).min(1.0) * (windows.packets - self.backlog_if_full);
+        // A stall adds to what was waiting as it began, and the average may be behind that.
+        if !stall.is_zero() {
+            self.backlog_if_full = self.backlog_if_full.max(windows.packets);
+        }
         self.backlog_if_full += lost_s / packet_cost_s.max(1e-7);
     }
 
