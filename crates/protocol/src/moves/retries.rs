@@ -49,6 +49,8 @@ pub struct Retries {
     first_try_at: Time,
     last_try_at: Time,
     aborted_at: Time,
+    /// The next hops that those tries were for. The silence of another has yet to be looked into.
+    retried: BTreeSet<SocketAddr>,
     inquiry: Option<Inquiry>,
     overloaded_until: Time,
     stalled_until: Time,
@@ -87,8 +89,9 @@ impl Retries {
         }
         // A source that is overloaded sheds packets until its slots have moved. But a next hop that has answered nothing since
         // the last abort has probably died, and its packets would wait for half a second. It will soon count as silent.
-        let will_answer =
-            unanswered.iter().all(|it| party.next_hops.has_answered(it.path.via, self.aborted_at));
+        let will_answer = unanswered.iter().all(|it| {
+            self.retried.contains(&it.path.via) && party.next_hops.has_answered(it.path.via, self.aborted_at)
+        });
         let is_dying = unanswered.iter().any(|it| party.next_hops.quiet_for(it.path.via) >= DYING_AFTER);
         if !self.may_wait(now) && !is_dying
             || self.is_overloaded(now) && self.tries > TRIES_IF_OVERLOADED && will_answer
@@ -96,6 +99,7 @@ impl Retries {
             return false;
         }
         self.aborted_at = now;
+        self.retried.extend(unanswered.iter().map(|it| it.path.via));
         party.next_hops.back_off(now, &unanswered);
         self.inquiry = Some(Inquiry { destination: (of.destination, of.epoch), unanswered, ask_at: now });
         true
@@ -103,6 +107,7 @@ impl Retries {
 
     pub fn note_release(&mut self) {
         self.tries = 0;
+        self.retried.clear();
     }
 
     /// Returns when to poll again.
