@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use ferry_wire::datagram::Demand;
+use ferry_wire::datagram::{Demand, Load};
 use ferry_wire::{SwitchId, Time};
 
 use super::BUDGET;
@@ -20,6 +20,9 @@ const DEMAND_LASTS: Duration = Duration::from_millis(100);
 const HEADROOM: f32 = 4.0;
 /// A queue this long, with what is in the windows, is no passing burst.
 const OVERDUE_MS: i16 = 50;
+/// In an overload each window follows its share over about this long. A link learns its window only as its packets are served,
+/// and looks the latest just then. Windows that followed at once would each be large in turn, and add up to several budgets.
+const SETTLES_IN: Duration = Duration::from_millis(60);
 /// The search for the deadline up to which there is room ends once it is this close.
 const PRECISION_MS: f32 = 0.25;
 
@@ -51,7 +54,7 @@ struct Link {
     /// About how many packets it has lately had.
     traffic: f32,
     /// Its window beyond the even share.
-    extra: u32,
+    extra: f32,
 }
 
 /// A link's packets, which are taken to have come at an even rate since the oldest.
@@ -88,7 +91,7 @@ impl Windows {
     /// The window of one switch. None until the first sharing.
     #[inline]
     pub fn of(&self, switch: SwitchId) -> Option<u32> {
-        let extra = self.links.get(switch.index()).map_or(0, |link| link.extra);
+        let extra = self.links.get(switch.index()).map_or(0, |link| link.extra as u32);
         self.are_shared_out().then_some(self.even_share.saturating_add(extra))
     }
 
@@ -113,15 +116,8 @@ impl Windows {
     }
 
     /// Works out the windows afresh, if that is due. The worker could process `packets_per_s`, and does process `throughput`.
-    pub fn share_out(
-        &mut self,
-        now: Time,
-        packets_per_s: f32,
-        throughput: f32,
-        is_behind: bool,
-        timing: &Timing,
-    ) {
-        let since = now - self.shared_at;
+    pub fn share_out(&mut self, now: Time, packets_per_s: f32, throughput: f32, load: Load, timing: &Timing) {
+        let (since, is_behind) = (now - self.shared_at, load > Load::Light);
         if self.even_share > 0 && since < SHARE_OUT_EVERY[usize::from(!is_behind && !self.is_any_full)] {
             return;
         }
@@ -142,12 +138,18 @@ impl Windows {
         let left = (half - claimed).min(BUDGET.as_secs_f32() * throughput);
         let scale = left / self.links.iter().map(|link| link.traffic).sum::<f32>().max(1.0);
         let kept = DEMAND_LASTS.div_duration_f32(DEMAND_LASTS + since);
+        let step = if load >= Load::Overloaded { since.div_duration_f32(SETTLES_IN).min(1.0) } else { 1.0 };
         for link in &mut self.links {
-            link.extra = (link.traffic * scale) as u32;
+            link.extra = link.extra * (1.0 - step) + (link.traffic * scale).floor() * step;
             link.traffic *= kept;
         }
         for claim in &self.claims {
-            self.links[claim.link].extra += (wanted(claim) / all_wanted * claimed).round() as u32;
+            self.links[claim.link].extra += (wanted(claim) / all_wanted * claimed).round() * step;
+        }
+        // A worker that has slowed down does not wait for that.
+        let all = self.links.iter().map(|link| link.extra).sum::<f32>();
+        if step < 1.0 && all > half {
+            self.links.iter_mut().for_each(|link| link.extra *= half / all);
         }
     }
 
@@ -206,7 +208,7 @@ mod tests {
         let timing = Timing { fan_in: 3, ..Timing::new(&ferry_wire::table::RoutingTable::new(0, config)) };
         let (mut windows, now) = (Windows::default(), Time::ZERO + DEMAND_LASTS);
         (0..).zip(demands).for_each(|(id, demand)| windows.handle_demand(now, SwitchId(id), demand));
-        windows.share_out(now, 100_001.0, 100_001.0, true, &timing);
+        windows.share_out(now, 100_001.0, 100_001.0, Load::Behind, &timing);
         [0, 1, 2].map(|id| windows.of(SwitchId(id)).unwrap())
     }
 

@@ -146,3 +146,18 @@ fn a_worker_that_has_only_just_joined_is_not_handed_a_whole_queue_at_once() {
     let longest = script.wait(ms(400)).world.checker.longest_delay;
     assert!(longest < ms(200), "{longest:?}");
 }
+
+/// Each link has its packets served in one stretch, and looks the latest just then. The others keep the windows that they had.
+#[test]
+fn the_windows_of_many_busy_switches_add_up_to_the_same_as_those_of_a_few() {
+    for switches in [3, 8, 20] {
+        let mut setup = Setup { packet_cost: us(20), ..setup() };
+        setup.config.switches = switches;
+        let mut script = Script::with(setup);
+        script.world.surge(Some(us(10)), &vec![1; switches.into()]);
+        script.wait(ms(1200)).world.checker.longest_delay = Duration::ZERO;
+        let longest = script.wait(ms(600)).world.checker.longest_delay;
+        println!("MEASURE steady {switches} {longest:?}");
+        assert!(longest < ms(155), "{longest:?} with {switches} switches");
+    }
+}
