@@ -1,5 +1,9 @@
 //! The packets that a move has held or queued must not wait all over again at their destination.
 
+use std::collections::BTreeMap;
+
+use ferry_sim::{Detail, Transcript};
+
 use super::*;
 
 const CLIENT: usize = 0;
@@ -65,4 +69,60 @@ fn an_overloaded_source_that_releases_many_slots_keeps_serving_though_its_datagr
     // A ring shows the worker its switch's table, so no such word is sent, and the bound is that of any overload.
     let most = if on_rings() { ms(160) } else { ms(155) };
     assert!(delays.iter().all(|&it| it < most), "{delays:?}");
+}
+
+/// Three workers are offered twice what they carry, evenly over 256 slots, and seven more come to their aid. Returns the longest
+/// delay of a packet that came once its slot had moved, of the slots that moved `after` so long, and how many packets were
+/// shed from the command on.
+fn rescue(after: Duration, fault: impl FnOnce(&mut Script)) -> (Duration, u64) {
+    let setup = Setup { packet_cost: us(150), threads: vec![1; 10], ..Setup::plain(256) };
+    let mut script = Script::silent(setup, 0);
+    operator::achieve(&mut script.world, &Goal::Scale(3)).unwrap();
+    let mut open = |slot| script.wait(ms(2)).world.traffic.open(SlotId(slot), true, false);
+    let mut turns = (0..256).map(&mut open).collect::<Vec<_>>().into_iter().cycle().step_by(37).enumerate();
+    let mut send = |script: &mut Script, millis: usize| {
+        for (turn, flow) in turns.by_ref().take(40 * millis) {
+            script.wait(us(25)).world.traffic.talk_through(flow, CLIENT, SwitchId((turn % 3) as u16));
+        }
+    };
+    send(&mut script, 1500);
+    let (shed, counts_from) = (script.shed(), script.world.now + after);
+    script.world.transcript = Transcript::new(Detail::Packets);
+    fault(&mut script);
+    send(script.begin(Goal::Scale(10)), 1000 + 3 * after.as_millis() as usize);
+    assert_eq!((script.serving().len(), script.world.cluster().running().is_none()), (10, true));
+
+    let (mut read, mut moved_at, mut longest) = (BTreeMap::new(), BTreeMap::new(), None);
+    let field = |line: &str, name| Some(line.split(name).nth(1)?.split(',').next()?.to_owned());
+    for (at, line) in &script.world.transcript.lines {
+        let Some(stamp) = field(line, "stamp: ") else { continue };
+        if line.contains(" reads ") {
+            read.insert(stamp, (*at, field(line, "slot: ")));
+        } else if line.contains("sent Passed")
+            && !["worker 0.", "worker 1.", "worker 2."].iter().any(|source| line.starts_with(source))
+            && let Some((read_at, slot)) = read.remove(&stamp)
+            && (counts_from..=read_at).contains(moved_at.entry(slot).or_insert(*at))
+        {
+            longest = longest.max(Some(*at - read_at));
+        }
+    }
+    let shed = script.shed() - shed;
+    script.finish();
+    (longest.expect("no slot has moved"), shed)
+}
+
+/// If all moved at once, each destination would be handed 50 ms of work. The sources shed 20 packets a millisecond.
+#[test]
+fn a_rescue_delays_no_moved_flow_by_over_15_ms_and_soon_ends_the_shedding() {
+    let (longest, shed) = rescue(Duration::ZERO, |_| {});
+    println!("MEASURE rescue {longest:?} {shed}");
+    assert!(longest < ms(15) && shed < 3000, "{longest:?}, and {shed} shed");
+}
+
+/// The slots of the moves that were open go through their sources' queues for a moment, and are not counted.
+#[test]
+fn a_new_leader_paces_the_rest_of_a_rescue() {
+    let (longest, _) = rescue(ms(500), |script| _ = script.at(Cue::Released, LEADER, Harm::Crash, FOR_GOOD));
+    println!("MEASURE rescue with a new leader {longest:?}");
+    assert!(longest < ms(15), "{longest:?}");
 }
