@@ -47,4 +47,6 @@ So a change to a message's size or to a timer can still fail the samples of thes
 
 ## Tests
 - `one_that_fills_its_core_while_packets_wait_in_a_switch_is_overloaded_though_it_runs_out` in `crates/protocol/src/overload/meter.rs`
-- Expected to fail: `a_slot_that_has_moved_past_a_silent_next_hop_is_not_held_up` in `crates/sim/tests/open_seeds.rs`
+- `a_slot_that_has_moved_past_a_silent_next_hop_is_not_held_up` in `crates/sim/tests/open_seeds.rs`. It used to fail, and has since been redrawn.
+
+No one seed goes on failing from one change to the next. `simulate seeds 4000 --from 1960000000` has shown it.

@@ -23,9 +23,7 @@ fn a_busy_worker_is_not_sent_again_what_it_has_yet_to_come_to() {
     assert_passes(1900000803);
 }
 
-// Known issue: journal/bugs/overload-by-chance.md
 #[test]
-#[should_panic(expected = "BoundedPause")]
 fn a_slot_that_has_moved_past_a_silent_next_hop_is_not_held_up() {
     assert_passes(4000001900000332);
 }
