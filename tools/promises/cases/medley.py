@@ -1,5 +1,6 @@
 """Tenants, folded tenants, VIPs and the NAT log all at once, through moves, faults and an upgrade."""
 
+import dataclasses
 import math
 import os
 import random
@@ -11,7 +12,7 @@ from time import time as now
 from rig.bundles import BundledTier
 from rig.crowd import Crowd, Kind
 from rig.faults import cut_from_coordinators, cut_from_switches, frozen
-from rig.packets import BACKENDS, OUTSIDE, PUBLIC, SERVER, TCP, TENANTS, VIP
+from rig.packets import BACKENDS, OUTSIDE, PUBLIC, SERVER, TCP, TENANTS, UDP, VIP
 from rig.tier import (
     BY_UDP,
     COORDINATORS,
@@ -30,8 +31,8 @@ INSTANCES = [f"instance-{n}" for n in range(4)]
 Span = tuple[float, float]
 
 
-def tier(env: dict[str, str], slots: int = 1024, program: str | None = None) -> Tier:
-    return Tier(f"slots = {slots}", instances=3, spares=1, env=env, program=program)
+def tier(env: dict[str, str], slots: int = 1024, program: str | None = None, settings: str = "") -> Tier:
+    return Tier(f"slots = {slots}\n{settings}", instances=3, spares=1, env=env, program=program)
 
 
 def add_tenant(t: Tier, name: str, vni: int, flags: str = "") -> None:
@@ -321,3 +322,35 @@ def ids() -> None:
             expect(listed() == before, f"after two restarts: {listed()}")
             t.must("scale 5 --force")
         judge(t, crowd, [], [], [])
+
+
+@case("medley:streams", "B7 B13 D49", 70, deaths=5, is_old=False)
+@case("medley:streams-of-format-8", "B7 B13 D49 D104", 75, needs_old=True, deaths=2, is_old=True)
+def streams(deaths: int, is_old: bool) -> None:
+    """Owners keep dying. Their UDP clients try again and their servers send on, while new flows want the same few ports."""
+    new, dice, lossy = os.environ["FERRY"], random.Random(SEED), []
+    settings = 'timeouts = { udp = "8s", dns_ntp = "8s", icmp = "8s", port_hold_down = "8s" }'
+    with tier({}, 2048, os.environ["OLD_FERRY"] if is_old else new, settings) as t:
+        kinds = plain_kinds(t) + ([] if is_old else folded_kinds(t))
+        kinds = [dataclasses.replace(kind, protocols=(UDP,), lives=(0,) * 16 + (3, 12)) for kind in kinds]
+        with Crowd(t, kinds, seed=SEED, replays=True) as crowd:
+            if is_old:
+                for name in *INSTANCES, *COORDINATORS, *SWITCHES:
+                    restart(t, crowd, name, new)
+                t.program = new
+                require(eventually(lambda: t.ferry("upgrade finalize")[0] == 0), "it is not finalized")
+            sleep(12 if is_old else 6)
+            first = now()
+            with t.rescaling((3, 2), pause=1):
+                for _ in range(deaths):
+                    name, began = f"instance-{dice.choice(t.serving())}", now()
+                    say(crowd, f"kill {name}")
+                    t.kill(name)
+                    sleep(3)
+                    t.start(name)
+                    lossy.append((began - 1, began + 5))
+                    sleep(dice.choice([2, 4, 12]))
+        waits = crowd.waits()
+        require(waits, "no client was let in after a refusal")
+        note(f"{len(waits)} refused clients were let in, after {[round(waits[len(waits) * n // 10], 1) for n in range(10)]} s")
+        judge(t, crowd, lossy, [(first, math.inf)], [(0, math.inf)])

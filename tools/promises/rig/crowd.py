@@ -21,6 +21,7 @@ Address = tuple[str, int]
 Way = tuple[int, Address, Address]  # a packet's VNI, source and destination
 TAG, MAGIC = struct.Struct("!4sII"), b"\xfd\x0cFy"  # an experimental option, of 12 bytes
 GAP = 0.25  # between a client's packets
+CLIENT = -1  # among the packets that are due, in place of the way on which a server sends
 
 
 @dataclasses.dataclass
@@ -81,13 +82,15 @@ def reversed_way(way: Way) -> Way:
 
 
 class Crowd:
-    """`with` it, `rate` flows open each second. `switches` are those to which the router sends."""
+    """`with` it, `rate` flows open each second. `switches` are those to which the router sends.
+
+    With `replays`, servers go on sending to flows that have ended: late segments of TCP, and a stream for one UDP flow in ten."""
 
     def __init__(self, tier: Any, kinds: list[Kind], rate: int = 200, seed: int = 0, replays: bool = False) -> None:
         self.tier, self.kinds, self.rate, self.dice, self.replays = tier, kinds, rate, random.Random(seed), replays
         self.switches, self.flows = [0, 1, 2], list[Flow]()
         self.by_client, self.by_way = dict[tuple[int, int, Address], Flow](), dict[tuple[int, Way], Flow]()
-        self.due, self.wrong = list[tuple[float, int, bool]](), collections.defaultdict[str, list[str]](list)
+        self.due, self.wrong = list[tuple[float, int, int]](), collections.defaultdict[str, list[str]](list)
         self.by_quote, self.identifications = dict[tuple[bytes, Way], tuple[Flow, int]](), itertools.cycle(range(1 << 16))
         self.began, self.is_opening, self.is_going = time.time(), True, True
 
@@ -113,8 +116,8 @@ class Crowd:
             while self.is_opening and len(self.flows) < (now - self.began) * self.rate:
                 self.open(now)
             while self.is_opening and self.due and self.due[0][0] <= now:
-                _, number, is_replay = heapq.heappop(self.due)
-                self.replay(self.flows[number]) if is_replay else self.speak(self.flows[number], now)
+                _, number, way = heapq.heappop(self.due)
+                self.speak(self.flows[number], now) if way == CLIENT else self.replay(self.flows[number], way)
             time.sleep(0.002)
 
     # Sending
@@ -162,12 +165,11 @@ class Crowd:
             return self.send(flow, way, SYN)
         self.send(flow, way, FIN | ACK if has_ended else ACK)
         if not has_ended:
-            heapq.heappush(self.due, (now + GAP, flow.number, False))
+            heapq.heappush(self.due, (now + GAP, flow.number, CLIENT))
 
-    def replay(self, flow: Flow) -> None:
-        """A late segment of a connection that has closed."""
-        self.send(flow, reversed_way(flow.ways[-1][0]), ACK, is_answer=True, is_replay=True)
-        heapq.heappush(self.due, (time.time() + self.dice.uniform(5, 25), flow.number, True))
+    def replay(self, flow: Flow, way: int) -> None:
+        self.send(flow, reversed_way(flow.ways[way][0]), ACK, is_answer=True, is_replay=True)
+        heapq.heappush(self.due, (time.time() + (self.dice.uniform(5, 25) if flow.proto == TCP else 1), flow.number, way))
 
     # Receiving
 
@@ -207,7 +209,7 @@ class Crowd:
             flow.ends = -1
             self.send(flow, reversed_way(way))
             if self.replays:
-                heapq.heappush(self.due, (time.time() + self.dice.uniform(2, 12), flow.number, True))
+                heapq.heappush(self.due, (time.time() + self.dice.uniform(2, 12), flow.number, 0))
 
     def serve(self, flow: Flow, seen: Seen, way: Way) -> None:
         kind = flow.kind
@@ -220,6 +222,8 @@ class Crowd:
                 self.blame("remapped", flow, seen)
             flow.ways.append((way, seen.at, seen.at))
             self.by_way[flow.proto, way] = flow
+            if self.replays and flow.proto == UDP and flow.number % 10 == 0:
+                heapq.heappush(self.due, (time.time() + 1, flow.number, len(flow.ways) - 1))
         if flow.proto == UDP or flow.ends >= 0:
             self.send(flow, reversed_way(way), seen.flags | ACK, is_answer=True)
 
@@ -280,6 +284,19 @@ class Crowd:
 
     def refusals(self) -> list[tuple[float, Flow]]:
         return [(flow.began, flow) for flow in self.flows if flow.told and not (flow.ways and flow.ways[0][1] < flow.told[0])]
+
+    def waits(self) -> list[float]:
+        """For each UDP client that was refused and later let in, the time between those two packets."""
+        waits = []
+        for flow in self.flows:
+            refused_at = None
+            for sent in flow.sent:
+                if not sent.is_answer and sent.refused:
+                    refused_at = refused_at or sent.at
+                elif not sent.is_answer and sent.came and refused_at:
+                    waits.append(sent.at - refused_at)
+                    refused_at = None
+        return sorted(waits)
 
     def expect_none(self, what: str, events: list[tuple[float, Flow]], but: list[tuple[float, float]]) -> None:
         """`but` are the spans of time in which a fault may cause them."""
