@@ -220,3 +220,13 @@ fn nor_do_copies_that_start_at_once() {
         assert_eq!(owners_when_put_back_within(ms(down)), [[B], [A]], "down for {down} ms");
     }
 }
+
+/// The fence cannot reach the switches during the roll call, which must not make the leader seem cut off from them.
+#[test]
+fn a_leader_keeps_its_office_through_a_roll_call_that_holds_up_a_fence() {
+    let mut script = idle_tier();
+    script.now(&SWITCHES, Harm::Crash, s(3)).now(&[A], Harm::Crash, ms(100)).wait(s(1));
+    assert_eq!(script.world.cluster().fenced.len(), 1, "{}", script.world.transcript);
+    script.now(&CONTROL_PLANE, Harm::Crash, s(2)).wait(s(8));
+    assert!(script.has_resumed() && script.servers(0).len() == 1, "{}", script.world.transcript);
+}

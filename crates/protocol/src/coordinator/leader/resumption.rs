@@ -77,6 +77,13 @@ impl Resumption {
         matches!(self, Self::CallsTheRoll(_))
     }
 
+    /// Whether most witnesses have just answered the roll call, and so hear this leader.
+    pub fn is_answered(&self, now: Time, cluster: &ClusterState) -> bool {
+        let Self::CallsTheRoll(roll) = self else { return false };
+        let is_fresh = |answer: &Stored| now - answer.token.1 < cluster.timing().lease_round();
+        cluster.has_most_witnesses(|id| roll.switches.get(&id).is_some_and(is_fresh))
+    }
+
     /// Takes the operator's word that no node which is missing knows more than the log. It must name them all, so that a
     /// confirmation of something else does not pass for it. None if the request is about something else.
     pub fn confirm(&mut self, cluster: &ClusterState, request: &Request) -> Option<Verdict> {
