@@ -95,3 +95,13 @@ impl From<packet::Error> for Discard {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn every_reason_is_explained_to_operators() {
+        for reason in super::Discard::ALL {
+            assert!(ferry_wire::reasons::explain(reason.name()).is_some(), "{reason:?}");
+        }
+    }
+}

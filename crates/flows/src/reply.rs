@@ -141,7 +141,7 @@ impl Policy {
     }
 
     /// Whether the address is in the pool, or is or was a VIP's.
-    fn has_address(&self, address: IpAddr) -> bool {
+    pub fn has_address(&self, address: IpAddr) -> bool {
         let ports = SocketAddr::new(address, 0)..=SocketAddr::new(address, u16::MAX);
         self.is_in_pool(address)
             || self.vips.has_host(address)

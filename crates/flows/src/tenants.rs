@@ -1,7 +1,7 @@
 //! Whose shares a flow comes out of. A named tenant's hosts belong together. Of the default tenant's, only the routes tell.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::Ipv4Addr;
+use std::net::{IpAddr, Ipv4Addr};
 
 use ferry_wire::{Config, Network, Side};
 use foldhash::HashMap;
@@ -50,6 +50,12 @@ impl Tenants {
     /// Whether this public address is retired, or some tenant's own.
     pub fn is_unshared(&self, address: &Ipv4Addr) -> bool {
         self.unshared.contains(address)
+    }
+
+    /// The tenant whose own address this is.
+    pub fn holder_of(&self, address: IpAddr) -> Option<Network> {
+        let IpAddr::V4(address) = address else { return None };
+        self.holders.get(&address).copied()
     }
 
     pub fn has_own_addresses(&self) -> bool {

@@ -1,11 +1,13 @@
 //! The metrics of the tier as a whole. Only the leader has them.
 
+use std::fmt::Display;
 use std::sync::mpsc;
 use std::time::Duration;
 
 use ferry_protocol::Coordinator;
 use ferry_wire::api::ForeignNode;
 use ferry_wire::tenant::TenantStatus;
+use ferry_wire::traffic::AccountStatus;
 use ferry_wire::view::Overview;
 
 use crate::driver::Remote;
@@ -24,9 +26,10 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
             machine.foreign(),
             machine.vips(),
             machine.tenants(now),
+            machine.traffic(now),
         ));
     });
-    let (overview, awaits_founding, foreign, vips, tenants) =
+    let (overview, awaits_founding, foreign, vips, tenants, traffic) =
         answered.recv_timeout(TIMEOUT).map_err(|_| "the coordinator is too busy to answer")?;
     // Any coordinator tells of these, since they matter most when there is no tier to lead.
     if foreign.is_empty() {
@@ -40,6 +43,7 @@ pub fn gather(coordinator: &Remote<Coordinator>, log: &Trouble, sheet: &mut Shee
         Ok(overview) => {
             write(&overview, &tenants, sheet);
             tenants.iter().for_each(|tenant| write_tenant(tenant, sheet));
+            traffic.accounts.iter().for_each(|account| write_traffic(account, sheet));
         }
         Err(None) if !awaits_founding => return Err(log.no_leader()),
         Err(_) => {}
@@ -95,6 +99,27 @@ fn write_tenant(tenant: &TenantStatus, sheet: &mut Sheet) {
     add("tenant_refused_total", tenant.refused);
     if let Some(quota) = tenant.max_ports {
         add("tenant_max_ports", quota.into());
+    }
+}
+
+fn write_traffic(AccountStatus { tenant, vip, protocol, counts, .. }: &AccountStatus, sheet: &mut Sheet) {
+    let (labels, [bytes, packets, discarded]): (&[(_, &dyn Display)], _) = match (tenant, vip, protocol) {
+        (Some(tenant), ..) => {
+            (&[("tenant", tenant)], ["tenant_bytes_total", "tenant_packets_total", "tenant_discarded_total"])
+        }
+        (_, Some(vip), Some(protocol)) => (
+            &[("vip", vip), ("protocol", protocol)],
+            ["vip_bytes_total", "vip_packets_total", "vip_discarded_total"],
+        ),
+        _ => return,
+    };
+    for (direction, volume) in [("in", counts.inbound), ("out", counts.outbound)] {
+        let labels = [labels, &[("direction", &direction)]].concat();
+        sheet.add("tier", bytes, &labels, volume.bytes);
+        sheet.add("tier", packets, &labels, volume.packets);
+    }
+    for (reason, count) in &counts.discarded {
+        sheet.add("tier", discarded, &[labels, &[("reason", reason)]].concat(), count);
     }
 }
 

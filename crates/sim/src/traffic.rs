@@ -158,6 +158,8 @@ pub struct Traffic {
     acknowledged: BTreeMap<u32, usize>,
     /// VXLAN datagrams for the switches.
     pub outgoing: Vec<(Sent, Vec<u8>)>,
+    /// All the IP packets that the hosts have sent.
+    pub offered: ferry_wire::traffic::Volume,
 }
 
 impl Traffic {
@@ -189,6 +191,7 @@ impl Traffic {
             sent: Vec::new(),
             acknowledged: BTreeMap::new(),
             outgoing: Vec::new(),
+            offered: Default::default(),
         }
     }
 
@@ -528,6 +531,8 @@ impl Traffic {
         let mut datagram = Vec::with_capacity(edge::VXLAN_OVERHEAD + packet.len());
         edge::write_vxlan(&mut datagram, vni, [2; 6], &packet);
         connection.in_flight += 1;
+        self.offered.packets += 1;
+        self.offered.bytes += packet.len() as u64;
         self.sent.push((sent, end, connection.acknowledgement[from]));
         self.outgoing.push((sent, datagram));
     }

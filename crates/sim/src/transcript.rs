@@ -98,7 +98,7 @@ impl Transcript {
             Record::PortsQuiet(ports) => step(format_args!("quiet {ports:?}")),
             Record::AddressesHandedOver(addresses) => step(format_args!("handed over {addresses:?}")),
             Record::AddressesCleared(addresses) => step(format_args!("cleared {addresses:?}")),
-            Record::TenantsRefused(_) | Record::SlotsClean(_) | Record::FencedNews(_) => {}
+            Record::Traffic(_) | Record::SlotsClean(_) | Record::FencedNews(_) => {}
             Record::Spread => step(format_args!("spread")),
             Record::TimeoutsFell => step(format_args!("timeouts fell")),
             Record::Health { verdicts } => step(format_args!(

@@ -19,9 +19,7 @@ use crate::survey::{Answer, Query};
 use crate::table::Version;
 use crate::tenant::{TenantEdit, TenantStatus};
 use crate::view::{Overview, SlotMap};
-use crate::{
-    Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, Side, SlotId, SwitchId, WorkerId,
-};
+use crate::{Config, ConfigFile, CoordinatorId, Identity, Incarnation, InstanceId, Side, SlotId, SwitchId};
 
 /// Operations are numbered from 1.
 pub type OperationId = u64;
@@ -67,8 +65,10 @@ pub enum Request {
     History,
     Slots,
     Overview,
-    /// Passed on to that worker. If it does not answer, nobody does.
-    Query(WorkerId, Box<Query>),
+    /// What each tenant and VIP has sent, received and been refused.
+    Traffic,
+    /// Passed on to that node. If it does not answer, nobody does.
+    Query(crate::NodeId, Box<Query>),
     Config,
     /// Replaces the configuration.
     Configure {
@@ -180,6 +180,7 @@ impl Request {
             | Self::Slots
             | Self::Tenants
             | Self::Overview
+            | Self::Traffic
             | Self::Query(..)
             | Self::Config => None,
         }
@@ -189,6 +190,7 @@ impl Request {
 #[derive(Clone, Debug, PartialEq)]
 pub enum Response {
     Tenants(Vec<TenantStatus>),
+    Traffic(crate::traffic::Traffic),
     Operation(Operation),
     Plan(Plan),
     Vips(Vec<crate::config::VipStatus>),

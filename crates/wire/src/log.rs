@@ -188,8 +188,8 @@ pub enum Record {
     },
     /// Named tenants are added, changed or removed. [`Record::Configured`] leaves them as they are.
     Tenants(crate::tenant::Changes),
-    /// Adds to the named tenants' counts of refused flows. Since format 9.
-    TenantsRefused(crate::tenant::Refusals),
+    /// Adds to the counts of tenants and VIPs. Since format 9.
+    Traffic(crate::traffic::Totals),
     /// Workers have found other tenants' UDP on these own addresses, so they [count as shared](RoutingTable::handed_over).
     /// Since format 9.
     AddressesHandedOver(Vec<Ipv4Addr>),

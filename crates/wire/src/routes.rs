@@ -13,7 +13,8 @@ use ipnet::IpNet;
 
 use crate::config::Route;
 use crate::prefix_table::PrefixTables;
-use crate::tenant::{Named, Tenant, Tenants};
+use crate::tenant::{DEFAULT_NAME, Named, Tenant, Tenants};
+use crate::trace::Hop;
 use crate::{Config, Network, Side, TenantId};
 
 /// What a lookup finds.
@@ -54,6 +55,8 @@ pub struct Routes {
     only: [Option<ShortcutEntry>; 3],
     /// Each one's VNI is here too, which saves a packet a cache miss.
     named: HashMap<TenantId, (u32, Arc<Named>)>,
+    /// The same tenants, by VNI.
+    by_their_vni: BTreeSet<(u32, TenantId)>,
     /// The `peers` of each named tenant, by its number.
     peers: PrefixTables<()>,
     /// The VNI and the prefix of a named tenant's route, with each next hop that it is about to get.
@@ -82,6 +85,7 @@ impl Routes {
         // All removals come first, since a prefix may pass from one tenant to another.
         for named in replaced.iter().filter_map(|&[was, _]| was) {
             self.named.remove(&named.id);
+            self.by_their_vni.remove(&(named.tenant.vni, named.id));
             named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, None));
             announced(named).for_each(|it| _ = self.announced.remove(&it));
             ipv6_macs(named).for_each(|it| _ = self.ipv6_macs.remove(&it));
@@ -103,6 +107,7 @@ impl Routes {
         }
         for named in replaced.iter().filter_map(|&[_, is]| is) {
             self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
+            self.by_their_vni.insert((named.tenant.vni, named.id));
             self.announced.extend(announced(named));
             self.ipv6_macs.extend(ipv6_macs(named));
             named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, Some(())));
@@ -174,6 +179,30 @@ impl Routes {
             _ => self.longest(self.vni(network)?, host).map(|(_, target)| target),
         };
         target.filter(|it| it.network == network)
+    }
+
+    /// The same route, as a trace shows it.
+    pub fn hop(&self, network: Network, host: IpAddr) -> Option<Hop> {
+        let vni = self.vni(network)?;
+        let name = self.tenant(network).map_or(DEFAULT_NAME, |named| &named.name);
+        let route = self.longest(vni, host).filter(|(_, it)| it.network == network).map(|(prefix, _)| prefix);
+        Some(Hop {
+            side: network.side(),
+            tenant: network.tenant().map(|_| name.into()),
+            vni,
+            route,
+            via: None,
+        })
+    }
+
+    pub fn next_hops(&self, target: &Target) -> &[SocketAddr] {
+        &self.groups[target.group as usize].settings.0
+    }
+
+    /// None if no named tenant has this VNI, or several do.
+    pub fn only_tenant_in(&self, vni: u32) -> Option<Network> {
+        let mut tenants = self.by_their_vni.range((vni, TenantId(0))..=(vni, TenantId::MAX));
+        tenants.next().filter(|_| tenants.next().is_none()).map(|&(_, id)| id.into())
     }
 
     /// None for a tenant that is gone.

@@ -15,9 +15,10 @@ use crate::packet::Protocol;
 use crate::selector::Selector;
 use crate::table::Version;
 use crate::tenant::Name;
+use crate::trace::{Ingress, Probe, Translation};
 use crate::{Incarnation, Owner, SlotId};
 
-/// From a coordinator to a worker. Each takes microseconds to answer, and only a kill changes anything.
+/// From a coordinator to a worker or a switch. Only a kill changes anything.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Query {
     /// Which slots do you take for your own?
@@ -31,6 +32,10 @@ pub enum Query {
         #[serde(default, skip_serializing_if = "Option::is_none")]
         only: Option<Arc<TakenPorts>>,
     },
+    /// To a switch: where would you send this packet? Since format 9.
+    Steer(Box<Probe>),
+    /// What would you do with this packet, which comes `from` the network of this number? Since format 9.
+    Translate { slot: SlotId, from: u32, probe: Box<Probe> },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +97,10 @@ pub enum Sight {
     Walked(Step),
     /// The slot is not this worker's.
     NotHere,
+    /// With the number of the packet's network. Since format 9, as are the next two.
+    Steered(Box<Ingress>, u32),
+    NoSuchTenant,
+    Translated(Box<Translation>),
 }
 
 /// What one step of a walk came across.

@@ -50,6 +50,9 @@ pub struct Overview {
     pub operations: Vec<Operation>,
     /// The most recent, oldest first.
     pub moves: Vec<MoveSummary>,
+    /// Up to ten tenants and VIPs: those that have lately had packets discarded, and then those with the most bytes.
+    #[serde(default)]
+    pub traffic: Vec<crate::traffic::AccountStatus>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

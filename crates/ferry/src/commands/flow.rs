@@ -6,7 +6,6 @@ use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::Result;
-use clap::builder::{PossibleValuesParser, TypedValueParser};
 use ferry_node::BadInput;
 use ferry_node::api::Client;
 use ferry_wire::packet::Protocol;
@@ -16,6 +15,7 @@ use ferry_wire::tenant::Name;
 
 use crate::print::{self, Format};
 use crate::target::Target;
+use crate::words::one_of;
 
 /// The exit code if some slots were not reached.
 const INCOMPLETE: u8 = 3;
@@ -81,7 +81,7 @@ struct Select {
     #[arg(long)]
     backend: Option<Endpoint>,
     /// Only flows of this protocol.
-    #[arg(long, value_parser = PossibleValuesParser::new(["tcp", "udp", "icmp"]).try_map(|name| serde_json::from_value::<Protocol>(name.into())))]
+    #[arg(long, value_parser = one_of::<Protocol>(&["tcp", "udp", "icmp"]))]
     protocol: Option<Protocol>,
 }
 

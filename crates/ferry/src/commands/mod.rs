@@ -21,6 +21,8 @@ pub mod prune;
 pub mod roll;
 pub mod status;
 pub mod tenant;
+pub mod trace;
+pub mod traffic;
 pub mod up;
 pub mod upgrade;
 pub mod vip;

@@ -57,7 +57,7 @@ fn plain_packets_take_it_in_all_four_ways() {
     for (way, transport) in (0..4).flat_map(|way| [(way, Transport::Udp), (way, segment(ACK, 1, 1))]) {
         let (side, mut packet) = make(way, transport);
         assert!(
-            take_fast_path(&mut tier.slots[0], &tier.cx, side, &mut packet).is_some(),
+            take_fast_path(&mut tier.slots[0], &mut tier.cx, side, &mut packet).is_some(),
             "{way} {transport:?}"
         );
     }
@@ -72,7 +72,7 @@ fn flows_that_share_a_tag_in_the_index_take_it_too() {
         let mut guess = tier.cx.policy.guess(Side::Tenants, &packet);
         tier.slots[0].prefetch_chunk(&mut guess);
         tier.slots[0].settle(&mut guess, &tier.cx.policy);
-        tier.slots[0].take_fast_path(guess, &mut packet, &tier.cx).is_none().then_some(())
+        tier.slots[0].take_fast_path(guess, &mut packet, &mut tier.cx).is_none().then_some(())
     });
     // By the first candidate alone it would be about one in fifty. A third candidate, or one in the next bucket, is still missed.
     let missed = missed.count();
@@ -86,9 +86,9 @@ fn a_guess_that_was_made_for_another_slot_finds_nothing() {
     let mut guess = tier.cx.policy.guess(side, &packet);
     tier.slots[0].prefetch_chunk(&mut guess);
     let mut other = Tier::new(&config(1));
-    assert_eq!(other.slots[0].take_fast_path(guess, &mut packet, &other.cx), None);
+    assert_eq!(other.slots[0].take_fast_path(guess, &mut packet, &mut other.cx), None);
     (0..4).for_each(|n| _ = other.maps(&udp(nth(TENANT, n), SERVER)));
-    assert_eq!(other.slots[0].take_fast_path(guess, &mut packet, &other.cx), None);
+    assert_eq!(other.slots[0].take_fast_path(guess, &mut packet, &mut other.cx), None);
 }
 
 #[test]
@@ -152,7 +152,7 @@ fn compare(tier: &mut Tier, side: Side, mut long: Vec<u8>) -> bool {
     slot.export(now, usize::MAX, &mut Vec::new());
 
     let (mut twin, mut short) = (slot.clone(), long.clone());
-    let exit = take_fast_path(&mut twin, &tier.cx, side, &mut short);
+    let exit = take_fast_path(&mut twin, &mut tier.cx, side, &mut short);
     let after_short_way = (&short[..], twin.digest(now), twin.unexported(), twin.flows());
     if exit.is_none() {
         assert_eq!(after_short_way, (&long[..], slot.digest(now), 0, slot.flows()));

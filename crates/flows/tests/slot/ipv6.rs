@@ -147,7 +147,7 @@ fn an_established_connection_takes_the_fast_path() {
     let mut tier = Tier::new(&config(1, &[1]));
     connect(&mut tier, CLIENT);
     let mut sent = packet(CLIENT, VIP, segment(ACK, 1001, 5001));
-    assert_eq!(tier::take_fast_path(&mut tier.slots[0], &tier.cx, Outside, &mut sent), Some(Backends));
+    assert_eq!(tier::take_fast_path(&mut tier.slots[0], &mut tier.cx, Outside, &mut sent), Some(Backends));
     assert_eq!(sent, routed(packet(CLIENT, BACKEND, segment(ACK, 1001, 5001))));
 }
 

@@ -26,7 +26,10 @@ fn open_to_viewers(request: &Request) -> bool {
 /// Whether the request changes nothing.
 pub fn only_looks(request: &Request) -> bool {
     request.method() == Method::GET
-        || matches!(request.uri().path(), "/v1/plans" | "/v1/flows" | "/v1/flows/list" | "/v1/audit")
+        || matches!(
+            request.uri().path(),
+            "/v1/plans" | "/v1/flows" | "/v1/flows/list" | "/v1/audit" | "/v1/trace"
+        )
 }
 
 pub async fn check(State(keys): State<Keys>, mut request: Request, next: Next) -> Response {

@@ -299,6 +299,14 @@ impl Client {
         self.call(Method::GET, "/v1/tenants", NO_BODY)
     }
 
+    pub fn traffic(&self) -> Result<ferry_wire::traffic::Traffic, Error> {
+        self.call(Method::GET, "/v1/traffic", NO_BODY)
+    }
+
+    pub fn trace(&self, probe: &ferry_wire::trace::Probe) -> Result<super::traffic::Trace, Error> {
+        self.call(Method::POST, "/v1/trace", Some(probe))
+    }
+
     pub fn tenant(&self, name: &str) -> Result<Tenant, Error> {
         self.call(Method::GET, &tenant_path(name, None), NO_BODY)
     }

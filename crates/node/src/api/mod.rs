@@ -23,6 +23,7 @@ mod survey;
 mod tenants;
 #[cfg(test)]
 mod tests;
+mod traffic;
 mod unconfirmed;
 mod upgrade;
 mod vips;
@@ -43,6 +44,7 @@ use self::endpoint::Endpoint;
 pub use self::keys::KeySources;
 pub(crate) use self::page::address as page_address;
 pub use self::server::Server;
+pub use self::traffic::Trace;
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
 /// How long a coordinator looks for a leader before it says that there is none.

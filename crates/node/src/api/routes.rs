@@ -33,6 +33,7 @@ pub fn router(asker: Asker) -> Router {
         .merge(keys::router())
         .merge(looking::router())
         .merge(tenants::router())
+        .merge(super::traffic::router())
         .merge(upgrade::router())
         .merge(super::vips::router())
         .with_state(asker)
@@ -231,6 +232,7 @@ pub fn document() -> openapi::OpenApi {
         .merge_from(keys::Document::openapi())
         .merge_from(looking::Document::openapi())
         .merge_from(tenants::Document::openapi())
+        .merge_from(super::traffic::Document::openapi())
         .merge_from(upgrade::Document::openapi())
         .merge_from(super::vips::Document::openapi());
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));

@@ -17,7 +17,7 @@ use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Answer, Conflict, FlowState, FoundFlow, Purpose, Query, Sight, Survey};
 use ferry_wire::table::Version;
 use ferry_wire::view::SlotMap;
-use ferry_wire::{Owner, SlotId};
+use ferry_wire::{NodeId, Owner, SlotId};
 use tokio::sync::MutexGuard;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -270,7 +270,7 @@ async fn walk(
 }
 
 async fn query(asker: &Asker, of: Owner, query: Query) -> Option<Answer> {
-    match timeout(QUERY_TIMEOUT, asker.ask(Request::Query(of.worker, query.into()))).await {
+    match timeout(QUERY_TIMEOUT, asker.ask(Request::Query(NodeId::Worker(of.worker), query.into()))).await {
         Ok(Response::Answer(answer)) if answer.incarnation == of.incarnation => Some(answer),
         _ => None,
     }

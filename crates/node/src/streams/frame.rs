@@ -119,8 +119,8 @@ pub fn read_message(frame: &[u8], from: NodeId, to: NodeId) -> Result<Message, F
     match (from, &message, to) {
         (Switch(_) | Worker(_), Message::Report(..), Coordinator(_))
         | (Coordinator(_), Message::Order(..), Switch(_) | Worker(_))
-        | (Coordinator(_), Message::Query(..), Worker(_))
-        | (Worker(_), Message::Answer(..), Coordinator(_))
+        | (Coordinator(_), Message::Query(..), Switch(_) | Worker(_))
+        | (Switch(_) | Worker(_), Message::Answer(..), Coordinator(_))
         | (Worker(_), Message::Transfer { .. }, Worker(_)) => Ok(message),
         _ => Err(Failure::Role),
     }

@@ -142,7 +142,11 @@ impl Life<'_> {
                     self.membership.tell_leader(News::CleanSlots { configured, slots });
                 }
             }
-            let Counts { reporter, refused, dropped, .. } = self.counts;
+            let Counts { reporter, refused, dropped, accounting, .. } = self.counts;
+            let (life, table) = (self.membership.incarnation(), self.membership.table());
+            if let Some(news) = accounting.poll(now, life, table, |ledger| cx.meter.empty_into(ledger)) {
+                self.membership.tell_leader(news);
+            }
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
                 self.membership.tell_coordinators(news);
             }

@@ -62,6 +62,13 @@ impl Worker {
                     state.words.push(to, |out| Header::Leaving.write(out));
                 }
             }
+            let (accounting, table) = (&mut self.counts.accounting, self.membership.table());
+            let add_volumes = |ledger: &mut _| state.cx.meter.empty_into(ledger);
+            if !is_sending
+                && let Some(news) = accounting.last_report(state.me.incarnation, table, add_volumes)
+            {
+                self.membership.tell_coordinators(news);
+            }
             self.membership.tell_coordinators(News::Leaving {
                 silent: state.lease.silent_switches(now, &state.directory),
                 is_sending,

@@ -3,7 +3,7 @@
 use ferry_flows::Policy;
 use ferry_wire::survey::{Answer, Ends, Purpose, Query, Sight};
 use ferry_wire::table::RoutingTable;
-use ferry_wire::{CoordinatorId, SlotId};
+use ferry_wire::{CoordinatorId, Network, SlotId};
 
 use super::{Life, Worker};
 
@@ -28,7 +28,10 @@ impl Worker {
 impl Life<'_> {
     pub fn handle_query(&mut self, from: CoordinatorId, token: u64, query: Query) {
         let state = &mut *self.state;
+        let incarnation = state.me.incarnation;
         let sight = match query {
+            Query::Steer(_) => return,
+            Query::Translate { slot, from, probe } => self.trace(slot, Network(from), &probe),
             Query::Claims => Sight::Claims(state.slots.owned().collect()),
             Query::Walk { purpose: Purpose::Kill(_), slot, .. }
                 // A held slot's copy is final. Without a lease, another worker may have the slot.
@@ -41,7 +44,7 @@ impl Life<'_> {
                 .change(slot, |flows| flows.walk_among(from, purpose, only.as_deref(), &mut state.cx))
                 .map_or(Sight::NotHere, Sight::Walked),
         };
-        let answer = Answer { incarnation: state.me.incarnation, version: self.membership.version(), sight };
+        let answer = Answer { incarnation, version: self.membership.version(), sight };
         self.membership.answer(from, token, answer);
     }
 }

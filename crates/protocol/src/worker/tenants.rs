@@ -7,6 +7,7 @@ use std::time::Duration;
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
 use ferry_wire::tenant::{Counts, Totals};
+use ferry_wire::traffic::Account;
 
 pub use self::state::TenantCensus;
 use super::{Life, State};
@@ -20,12 +21,9 @@ const GAP_PER_TENANT: Duration = Duration::from_millis(1);
 
 impl Life<'_> {
     pub(super) fn handle_tenant_totals(&mut self, totals: &Totals) {
-        let State { me, cx, housekeeping, .. } = &mut *self.state;
+        let State { me, cx, .. } = &mut *self.state;
         if totals.incarnation == me.incarnation {
             cx.quotas.note_totals(self.now, &totals.at_quota);
-            if totals.logged == housekeeping.tenants.number {
-                housekeeping.tenants.unlogged.clear();
-            }
         }
     }
 
@@ -66,8 +64,14 @@ impl Life<'_> {
             let counts = (table.format >= FORMAT_9).then(|| Counts {
                 used_by_others,
                 began_in: if table.handed_over.is_empty() { 0 } else { census.began_in },
-                ..census.counts(slots.count() as u32, &report, cx.quotas.fullest_slots())
+                slots: slots.count() as u32,
+                fullest_slots: cx.quotas.fullest_slots(),
             });
+            // In format 8 the leader adds them up.
+            for usage in report.iter().filter(|it| it.refused > 0 && table.format >= FORMAT_9) {
+                self.counts.accounting.open.of(Account::Tenant(usage.tenant)).refused_flows +=
+                    u64::from(usage.refused);
+            }
             self.membership.tell_leader(News::Tenants(report));
             counts.into_iter().for_each(|counts| self.membership.tell_leader(News::TenantCounts(counts)));
         }

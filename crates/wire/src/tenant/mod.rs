@@ -24,7 +24,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 pub use self::edit::TenantEdit;
 pub use self::home::{Home, VipHomes};
-pub use self::status::{Counts, Refusals, TenantStatus, Totals, Usage};
+pub use self::status::{Counts, TenantStatus, Totals, Usage};
 pub use self::validate::validate_changes;
 use crate::config::Route;
 use crate::format::is_default;

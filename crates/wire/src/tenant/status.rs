@@ -1,6 +1,5 @@
 //! What each named tenant uses: as a worker reports it, and as the leader shows it.
 
-use std::collections::BTreeMap;
 use std::net::Ipv4Addr;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +7,7 @@ use utoipa::ToSchema;
 
 use crate::format::is_default;
 use crate::table::Version;
-use crate::{Incarnation, Owner, TenantId};
+use crate::{Incarnation, TenantId};
 
 /// One tenant, in one worker.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,10 +26,6 @@ pub struct Counts {
     /// For each tenant that uses addresses of its own, the percentage of their ports that it has in its fullest slot.
     #[serde(with = "crate::fixed")]
     pub fullest_slots: Vec<(TenantId, u8)>,
-    /// The worker repeats them under this number until the log has them.
-    pub number: u64,
-    #[serde(with = "crate::fixed")]
-    pub refusals: Vec<(TenantId, u64)>,
     /// The tenants' own addresses on which it has other tenants' UDP flows.
     #[serde(default, skip_serializing_if = "is_default")]
     pub used_by_others: Vec<Ipv4Addr>,
@@ -44,31 +39,9 @@ pub struct Counts {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Totals {
     pub incarnation: Incarnation,
-    /// The number of this worker's last refusals that the log has.
-    pub logged: u64,
     /// The tenants that hold all the ports of their quota in the tier as a whole, each with that quota.
     #[serde(with = "crate::fixed")]
     pub at_quota: Vec<(TenantId, u32)>,
-}
-
-/// How many new flows each tenant has been refused, and which of the workers' [`Counts`] that includes. Since format 9.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Refusals {
-    pub by_tenant: BTreeMap<TenantId, u64>,
-    pub last_numbers: BTreeMap<Owner, u64>,
-}
-
-impl Refusals {
-    pub fn add(&mut self, counts: impl IntoIterator<Item = (TenantId, u64)>) {
-        for (tenant, count) in counts {
-            let total = self.by_tenant.entry(tenant).or_default();
-            *total = total.saturating_add(count);
-        }
-    }
-
-    pub fn last_number(&self, worker: Owner) -> u64 {
-        self.last_numbers.get(&worker).copied().unwrap_or(0)
-    }
 }
 
 /// One tenant, in the whole tier. The counts are some seconds old.

@@ -55,8 +55,12 @@ impl Hosts {
     }
 
     fn send(&self, side: Side, packet: &Packet) {
+        self.send_in(Edge::default().vni(side), packet);
+    }
+
+    pub fn send_in(&self, vni: u32, packet: &Packet) {
         let mut datagram = Vec::new();
-        edge::write_vxlan(&mut datagram, Edge::default().vni(side), [2; 6], &packet.to_vec());
+        edge::write_vxlan(&mut datagram, vni, [2; 6], &packet.to_vec());
         self.socket.send_to(&datagram, self.edge).unwrap();
     }
 

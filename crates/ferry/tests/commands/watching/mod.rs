@@ -15,6 +15,7 @@ mod names;
 mod page;
 mod switches;
 mod tenants;
+mod tracing;
 
 use std::path::PathBuf;
 use std::process::{Child, Command};

@@ -140,6 +140,18 @@ function showTenants({ status: { tenants } }) {
   fill("#tenants tbody", tenants.map(row));
 }
 
+function showTraffic({ traffic = [] }) {
+  $("#traffic").hidden = traffic.length === 0;
+  const row = ({ tenant, vip, protocol, counts: { inbound, outbound, discarded } }) => {
+    const reasons = Object.entries(discarded).sort((a, b) => b[1] - a[1]).map(([reason, packets]) => `${reason} ${count(packets)}`);
+    const cells = [tenant ?? (vip ? `${vip}/${protocol}` : "other"), roughly(inbound.bytes), roughly(outbound.bytes), reasons.join(", ") || "none"];
+    const line = element("tr");
+    line.append(...cells.map((textContent) => element("td", { textContent })));
+    return line;
+  };
+  fill("#traffic tbody", traffic.map(row));
+}
+
 function showAutoscale({ status: { autoscale } }) {
   $("#autoscale").hidden = !autoscale;
   if (!autoscale) return;
@@ -178,7 +190,7 @@ function show(overview) {
   const { leader, term, version, slots } = overview.status;
   say("#state", ...state(overview));
   say("#leader", `coordinator ${leader} leads · term ${term} · table ${count(version)} · ${count(slots)} slots`);
-  for (const part of [showProblems, showLoad, showPause, showPool, showSwitches, showDiscarded, showTenants, showAutoscale, showOperations, showHarbour]) part(overview);
+  for (const part of [showProblems, showLoad, showPause, showPool, showSwitches, showDiscarded, showTenants, showTraffic, showAutoscale, showOperations, showHarbour]) part(overview);
   showPauses(overview, PROMISED_PAUSE_US);
 }
 

@@ -1,5 +1,4 @@
-//! What the workers say that each named tenant uses. The leader shows it, logs the counts of refusals so that they outlast it,
-//! and tells the workers which tenants are at their quotas.
+//! What the workers say that each named tenant uses. The leader shows it, and tells the workers which tenants are at their quotas.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +8,8 @@ use std::time::Duration;
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::Record;
 use ferry_wire::table::Version;
-use ferry_wire::tenant::{Counts, Named, Refusals, TenantStatus, Totals, Usage};
+use ferry_wire::tenant::{Counts, Named, TenantStatus, Totals, Usage};
+use ferry_wire::traffic::{self, Account, Ledger};
 use ferry_wire::{Owner, TenantId, Time};
 
 use super::handed_over::HandedOver;
@@ -17,7 +17,7 @@ use crate::coordinator::state::ClusterState;
 
 /// How many tenants the status names.
 const SHOWN: usize = 10;
-/// How often the reports are added up, and new refusals logged.
+/// How often the reports are added up.
 const SUM_EVERY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
@@ -26,7 +26,7 @@ pub struct TenantUsage {
     sums: BTreeMap<TenantId, Sum>,
     at_quota: Vec<(TenantId, u32)>,
     /// The refusals of format 8, which has no record for them.
-    unlogged: Refusals,
+    unlogged: Ledger,
     handed_over: HandedOver,
     has_news: bool,
     sum_at: Time,
@@ -51,8 +51,9 @@ struct Sum {
 impl TenantUsage {
     pub fn handle_usage(&mut self, from: Owner, usage: &[Usage], cluster: &ClusterState) {
         if cluster.table.format < FORMAT_9 {
-            self.unlogged
-                .add(usage.iter().filter(|it| it.refused > 0).map(|it| (it.tenant, it.refused.into())));
+            for usage in usage.iter().filter(|it| it.refused > 0) {
+                self.unlogged.of(Account::Tenant(usage.tenant)).refused_flows += u64::from(usage.refused);
+            }
         }
         let report = self.reports.entry(from).or_default();
         report.usage = usage.to_vec();
@@ -60,11 +61,10 @@ impl TenantUsage {
         self.has_news = true;
     }
 
-    pub fn handle_counts(&mut self, from: Owner, counts: &Counts, cluster: &ClusterState) -> Totals {
+    pub fn handle_counts(&mut self, from: Owner, counts: &Counts) -> Totals {
         self.reports.entry(from).or_default().counts = Some(counts.clone());
         self.has_news = true;
-        let logged = cluster.refusals.last_number(from);
-        Totals { incarnation: from.incarnation, logged, at_quota: self.at_quota.clone() }
+        Totals { incarnation: from.incarnation, at_quota: self.at_quota.clone() }
     }
 
     pub fn decide(&mut self, now: Time, cluster: &ClusterState) -> Vec<Record> {
@@ -72,27 +72,17 @@ impl TenantUsage {
             return Vec::new();
         }
         self.sum_at = now + SUM_EVERY;
-        let refusals = (cluster.table.format >= FORMAT_9).then(|| self.new_refusals(cluster));
         self.reports.retain(|&worker, _| cluster.is_member(worker));
         self.add_up();
         self.find_those_at_quota(cluster);
-        let refusals = refusals.filter(|it| !it.by_tenant.is_empty()).map(Record::TenantsRefused);
+        let refusals = (cluster.table.format >= FORMAT_9 && !self.unlogged.0.is_empty()).then(|| {
+            Record::Traffic(traffic::Totals {
+                ledger: std::mem::take(&mut self.unlogged),
+                ..Default::default()
+            })
+        });
         let addresses = self.handed_over.decide(now, cluster, |it| self.reports.get(&it)?.counts.as_ref());
         refusals.into_iter().chain(addresses).collect()
-    }
-
-    fn new_refusals(&mut self, cluster: &ClusterState) -> Refusals {
-        let mut new = std::mem::take(&mut self.unlogged);
-        // The log keeps no number for a worker that has gone, so its last report may have been counted already.
-        for (&worker, report) in self.reports.iter().filter(|&(&worker, _)| cluster.is_member(worker)) {
-            if let Some(counts) = &report.counts
-                && counts.number > cluster.refusals.last_number(worker)
-            {
-                new.add(counts.refusals.iter().copied());
-                new.last_numbers.insert(worker, counts.number);
-            }
-        }
-        new
     }
 
     fn add_up(&mut self) {
@@ -182,10 +172,7 @@ impl TenantUsage {
                 ports_used: sum.ports,
                 max_ports: tenant.max_ports,
                 fullest_slot_percent: is_counted.then_some(sum.fullest_slot_percent),
-                refused: [&cluster.refusals, &self.unlogged]
-                    .iter()
-                    .filter_map(|it| it.by_tenant.get(id))
-                    .sum(),
+                refused: cluster.traffic.ledger.refused_flows(*id) + self.unlogged.refused_flows(*id),
             }
         };
         tenants.map(status).collect()

@@ -1,0 +1,56 @@
+//! Tries a packet on a copy of its slot, to see what would become of it.
+
+use ferry_wire::Network;
+use ferry_wire::packet::{Protocol, ipv6};
+use ferry_wire::trace::Mapping;
+
+use super::Slot;
+use crate::{Context, Lookup, Verdict};
+
+impl Slot {
+    /// Gives the verdict, and for a packet that is forwarded its mapping and the network that it is for. Nothing changes.
+    /// A segment of an open connection is taken to be in its window.
+    pub fn trace(
+        &self,
+        lookup: &Lookup,
+        packet: &[u8],
+        cx: &mut Context,
+    ) -> (Verdict, Option<(Mapping, Network)>) {
+        let mut slot = self.clone();
+        cx.with_copy(|cx| {
+            let open = slot.open_mapping(lookup, packet, cx);
+            if let Some((_, exit)) = open.filter(|_| lookup.key.kind.protocol() == Protocol::Tcp) {
+                return (Verdict::Forward(exit.side()), open);
+            }
+            let verdict = slot.process(lookup, &mut packet.to_vec(), cx);
+            let mapping = slot.open_mapping(lookup, packet, cx);
+            let mapping = mapping.map(|(it, exit)| (Mapping { is_new: open.is_none(), ..it }, exit));
+            (verdict, mapping.filter(|_| matches!(verdict, Verdict::Forward(_))))
+        })
+    }
+
+    fn open_mapping(
+        &mut self,
+        lookup: &Lookup,
+        packet: &[u8],
+        cx: &mut Context,
+    ) -> Option<(Mapping, Network)> {
+        let pinned = if ipv6::is_ipv6(packet) { self.pin_addresses(lookup, packet, cx) } else { None };
+        let key = pinned.or_else(|| self.calling_out(lookup, packet, cx)).unwrap_or(*lookup).key;
+        let now_ns = self.clock.read_ns(cx.now);
+        let place = self.table.find(&key).filter(|&place| !self.end_if_removed(place, now_ns, cx));
+        let flow =
+            place.filter(|&place| self.is_open(place, cx.due(now_ns))).map(|it| self.table.get(it).flow);
+        let mapping = flow.map(|flow| {
+            let ends = self.aliases().real_tuple(flow.leaving(key.way));
+            (
+                Mapping { source: ends.source, destination: ends.destination, is_new: false },
+                flow.exit(key.way),
+            )
+        });
+        if pinned.is_some() {
+            self.ports.aliases.unpin();
+        }
+        mapping
+    }
+}
