@@ -3,15 +3,16 @@ status = "open"
 severity = "medium"
 breaks = ["B16", "D49"]
 harm = "refusal"
-summary = "After a failover, a UDP server that keeps sending to a dead flow can stay barred for ever in that slot."
-when = "An instance dies, and a UDP server goes on sending to one of its flows."
-effect = "New flows to that server are refused in that slot."
+summary = "After a failover, a backend of two VIPs that keeps sending to a dead flow can bar its client for ever."
+when = "An instance dies, and a backend goes on sending UDP to one of its flows. That backend has served two VIPs and is its VIP's only one, or the client came through the NAT."
+effect = "That client's new flows from the same port are refused."
 remedy = "Have the client use another port, or stop the sender."
 +++
 
 # endless-orphan: after a death, a UDP server that never stops sending is barred for ever
 
-Part of it is mended. A client that tries again from the same port comes back, unless its VIP has no other backend, or backends have more orphans than the slot has room for flows.
+Most of it is mended. A client that tries again from the same port [comes back after a second](../decisions/refuse-once.md), even to a backend that never stops, if that has had no other VIP. The text below is from before that.
+What is left is a backend of two VIPs, and a slot that has not been clean since a restore or an upgrade, or for four deaths.
 
 ## How it showed
 In a slot alone. Both ends of a tunnel have fixed ports, and send every 25 s. Their owner dies. Seven hours later the client is still refused, though it has been told a thousand times. On the shipped program, with a timeout of 4 s, none of 2,000 such clients came back.

@@ -1,38 +1,55 @@
-# Admitting UDP a second after a failover: a design that is not built
+# Admitting UDP a second after it was refused
 
-**The problem.** After one instance of four was killed, a quarter of all new UDP flows were refused for 122 s, and 8 of 24 WireGuard tunnels were down for 238 s. The first refusal of each flow is [a limit](../bugs/udp-after-death.md). The later ones are not.
+**The problem.** After one instance of four was killed, a quarter of all new UDP flows were refused for 122 s, and 8 of 24 WireGuard tunnels were down for 238 s.
 
-Nothing here is in the code. The rules come from an exhaustive model that is not in this repository, and the rest from reading the code.
+**The limit.** The first refusal of each flow [cannot be avoided](../bugs/udp-after-death.md), and it needs time to reach its client. So the least is one refusal and a round trip. Ferry allows a second.
 
 ## The rules
 
-1. During the quarantine, a successor refuses an unknown flow for one second from its first refusal, and then admits it.
-2. No owner gives UDP the first eighth of another order.
-3. A successor keeps to its own first eighth until the watermark has passed the quarantine.
-4. It admits early only if the log says that this eighth is clean: some later owner has listened for a timeout, and has no orphan. Otherwise it waits, as now.
-5. Orphans and their ports are noted, as now.
+1. During the quarantine, a successor refuses an unknown flow for one second from the first refusal that it sent, and then admits it.
+2. No owner gives UDP the first eighth of another order. That has been so since format 9.
+3. Until it knows every orphan's port, a successor gives such a flow only its own first eighth, or a backend that has had no other VIP.
+4. It does so only if the table has its own failover, and counts at most three deaths since the slot was last clean. Otherwise it waits, as before.
+5. An owner reports its slot clean once its quarantine is over, and no flow, hold-down or stream has another order's first eighth.
 
-They hold in all 133,068 states of a model with two orders and three deaths. A run with all four orders did not finish. The model shows one shortcut to be wrong: to take an eighth for clean after a fixed time, as `aging.rs` does for lookups.
-A server that never stops sending then reaches another client.
+An exhaustive model that is not in this repository has these rules for translated flows. They hold in all 133,068 states of two orders and three deaths. A run with four orders did not finish.
 
-Copies of flow records on another host were weighed too. They can be made safe, but would add about 2,500 lines and still need these rules when both hosts die.
+## The options
 
-## What the code has, and what it lacks
-
-| rule | where | what is missing |
+| option | what it gives | why not |
 | --- | --- | --- |
-| 1 | `Slot::lets_in` refuses, notes and then admits, but only after the quarantine. | To do so during it, without waiting for `unknown_ports`, and with room for as many notes as the slot has flows. |
-| 2 | `eighths_for`, since format 9. | Nothing, but a slot of under eight ports keeps no eighth and so can never admit early. |
-| 3 | `ports_in_doubt` keeps to the first eighth for a hold-down. | To last until the watermark has passed the quarantine as well. |
-| 4 | Nothing. | For each slot, the orders that are clean, in the table. A report that names its lineage, and a record. After an upgrade or a restore none is clean. |
+| Copies of flow records on another host | No refusal of a new flow | About 2,500 lines, and it needs these rules too when both hosts die. |
+| Take an eighth for clean after a fixed time | No report and no record | The model shows a wrong client: a server that never stops sends to a port that is given out again. |
+| Admit early only after a slot's first three deaths | The same | An old tier would lose the rule slot by slot, and an upgraded one would never have it. |
+| A mask of clean orders for each slot | One endless stream would slow one death in four, and not every death after the third | A count is simpler, and such a stream stops when its client is back on another port. |
 
-The model has no VIPs, waiting packets, lost refusals or upgrades, so these guards are needed too:
+## What the model lacked
 
-- Admit nobody early to a backend that has served two VIPs (`Quarantine::trusts` has the mark), or from a port of the pool.
-- Refuse a packet that is older than its early flow, as `check_late_packet` does.
-- A folded tenant's ports have eighths like any others, so it needs no rule. But a death that takes one of its 16 slots affects a sixteenth of its flows.
+- **VIPs.** A backend's packet names no VIP. The table lists the VIPs that each backend has served, but not those of format 8 or of a lost log. That is why [an earlier fix](../bugs/endless-orphan.md) was undone. So a slot is not clean after either until every such backend has fallen silent.
+  With that, a backend of one VIP can have its client back even while it sends, which mends most of that bug.
+- **A stale table.** A successor can learn of its slots from a switch, and its table may then lack a backend's second VIP. So it admits nobody early until the table has its failover.
+- **Tenants that call a VIP.** The balancer may have been refusing a stream for so long that the NAT has given its port to another tenant. And the order of eighths towards an address changes when that becomes a VIP. Both slots wait as before.
+- **Waiting packets.** The note of a refusal's time is kept until the watermark has passed it. A packet from before the refusal opens no flow, and passes on none.
+- **Lost refusals.** A refusal is noted only once it has been written for sending. One that is lost after that counts all the same, as it always has, but its client now gets fewer.
+- **Few ports.** A slot with under eight gives UDP all of them, and those flows outlast the growth of the pool. So such a tier is not clean.
+- **Moves and folded tenants** needed no rule. The notes are digests, which move with the slot.
 
-## The order of work
+## What was found on the way
 
-Rule 4 first, since it can land with no effect on packets. It adds a report and a record to every seed that has a death. Then rules 1 and 3, with the simulator's checks of quarantines and of promise D49, and the lab's.
-A client whose refusals are all lost is remapped unaware. That is so today, but it would get fewer refusals, so the checkers must count a refusal as told only when it has left the tier.
+- The note of a refusal did not name the tenant. So one tenant's refusal let in another with the same addresses, untold, if both flows had one slot.
+- It was made before the refusal was, so one that the VIP's rate suppressed counted as sent.
+- It lasted one timeout from the refusal. With a timeout under a second it was gone before the second was over, and a client beside an orphan was never let in. The new seeds found that.
+- A wrong guess: that `opened_ns` alone could tell a packet from before the refusal. The packets that have waited behind a flow's first are older than the flow too.
+- Another: that the ordinary seeds would try the rule. Their timeouts are 0.6 to 2 s, and one in 1,500 let a live flow's client back in. In the seeds that were added for it, about three in five do.
+
+## What it costs
+
+A refused client takes three digests, 27 bytes, for a timeout. A slot notes as many of a VIP's clients as it has room for flows, and as many tenants again. Beyond that, clients wait as before.
+Each UDP flow or ping that ends costs one more hash, and the fast path nothing. Those figures are from reading the code. After a failover the log gets a record a second at most, until the slots are clean.
+
+## What stands in the way
+
+- Nothing of the quarantine could be deleted. It still says for how long first packets are refused, and it is the fallback.
+- A client that takes a new port after each error, as a stub resolver does, gains nothing. It succeeds when it reaches another slot.
+- [router-hold](../bugs/router-hold.md) still has its wrong answer, if the router breaks its setting and the flow's owner dies too.
+- The notes of a flood at one VIP can use up those of other VIPs in the slot.

@@ -34,6 +34,28 @@ def quarantine_amid_scales():
         expect(9.9 < last - first < 10.2, f"they refused DNS for {last - first:.2f} s")
 
 
+@case("retries", "B7 B13 D49", 20, load=SLEEPS)
+def retries() -> None:
+    """With the default timeouts, old and new clients that try again are back a second after their refusal, and get no old stream."""
+    with Tier(instances=1) as t:
+        old = t.ask(range(1, 2001))
+        require(len(old) == 2000, "flows did not open")
+        t.kill("instance-0")
+        first = len(t.seen)
+        for _ in range(16):
+            back = t.ask(range(1, 4001), wait=0.3)
+            t.answer(old, wait=0.1)
+        seen = t.seen[first:]
+        refused_at = {s.dst[0]: s.at for s in reversed(seen) if s.proto == ICMP and s.vni == TENANTS}
+        passed_at = {tenant(s.number)[0]: s.at for s in reversed(passed(seen, OUTSIDE, UDP))}
+        expect(len(back) == 4000, f"{len(back)} of 4,000 clients are in", "D49")
+        expect(passed_at.keys() <= refused_at.keys(), "a client was let in with no refusal", "B13")
+        waits = sorted(at - refused_at.get(host, at) for host, at in passed_at.items()) or [0]
+        expect(0.9 < waits[0] and waits[-1] < 2, f"they were refused for {waits[0]:.2f} to {waits[-1]:.2f} s", "D49")
+        expect(not passed(seen, TENANTS, UDP), "an old stream has reached a client", "B7")
+        expect(t.answer(back) == (4000, 0), "the new flows do not get just their own answers", "B7")
+
+
 @case("empty-tier-refuses", "B16", 20, "udp-after-death", SLEEPS)
 def empty_tier_refuses():
     """New connections are refused only while capacity is short. An heir's quarantine breaks this."""
