@@ -4,9 +4,9 @@ severity = "low"
 harm = "refusal"
 summary = "A host can get a second public address while its own has free ports, and some servers then refuse it."
 breaks = ["N18"]
-when = "The shared pool is 75% full with 128 slots, 54% with 512, or 22% with 2,048. With 16,384 slots it happens in an empty pool."
+when = "The shared pool is 86% full with 128 slots, 72% with 512, or 50% with 2,048. With 16,384 slots, one new flow in a hundred has it once the pool is a quarter full."
 effect = "A new flow leaves from another public address than its host's other flows. Passive FTP and some sign-in services refuse such a connection. No open flow changes."
-remedy = "Add public addresses, or give the tenant one address of its own."
+remedy = "Found a large tier with `slots = 4096`, add public addresses, or give the tenant one address of its own."
 +++
 
 # unpaired-early: a host gets another address while its own has ports left
@@ -14,15 +14,15 @@ remedy = "Add public addresses, or give the tenant one address of its own."
 ## How it showed
 
 A reading of the documents found that one promises a host its address "unless that has no port left", and another admits that pairing gives way sooner. A test's limit had also been lowered from 75% of the pool after it failed.
-With a thousand equally busy hosts and 256,000 ports, the first flow to get another address is number 191,149 with 128 slots, 137,056 with 512, and 56,959 with 2,048.
+With a thousand equally busy hosts and 256,000 ports, the first flow to get another address is number 219,124 with 128 slots, 185,432 with 512, and 127,126 with 2,048.
 
 ## Cause
 
-A flow can use only the ports of its own slot, as in [full-slot](full-slot.md). Within the slot, a shared address is tried only in the first three eighths of the order.
+A flow can use only the ports of its own slot, as in [full-slot](full-slot.md).
 
 ## Fix
 
-None has been built. To try every eighth would let one busy host take the ports with which a successor begins. Nor would it help a slot that has only four ports of an address.
+A slot used to try a shared address in only three eighths of its ports, and now [tries all](../decisions/pairing.md). Nothing helps a slot whose four ports of an address are taken.
 
 ## Test
 

@@ -35,7 +35,7 @@ Not timed. Each clean close of a translated connection works out the order of it
 
 ## What stands in the way
 
-- The port is the longest rested of a sample, and on a shared address the first three eighths are never taken early.
+- The port is the longest rested of a sample, and on a shared address the first three eighths are never taken early. In a pool of 16 addresses or more, neither is a port that a host had of its paired address.
 - Connections that end by a reset, as many load generators' do, still rest for the whole hold-down.
 - A record does not count wraps, so an upload of over 4 GiB may pass for a short one.
 - Only Linux was tried as the server.

@@ -16,7 +16,7 @@ use ferry_wire::format::FORMAT_9;
 
 use super::Slot;
 use crate::clock::Deadline;
-use crate::ports::{ENDED_FLOW, Eighth, PAIRED_EIGHTHS, Ports};
+use crate::ports::{ENDED_FLOW, Eighth, Ports, is_paired};
 use crate::record::{Flow, Key, Kind, Record};
 use crate::tcp::Tracker;
 use crate::{Context, Policy};
@@ -36,6 +36,12 @@ const LAST_CLOSE: RangeInclusive<u32> = SECTORS / 2 + 1..=SECTORS - 2;
 /// No earlier one may have ended in these. So the new client can send 256 MiB before it comes to any old number.
 const KEPT_CLEAR: [u32; 5] = [SECTORS - 1, 0, 1, 2, 3];
 
+/// A shared address's ports are not taken early in so many eighths, with which an order begins. Nearly all flows have those,
+/// and so are spared the notes.
+const UNNOTED_EIGHTHS: usize = 3;
+/// In a pool of so many shared addresses, a slot has few ports of each, and a host often comes to the later eighths of its own.
+const MANY_ADDRESSES: usize = 16;
+
 /// How often a search begins again, if it has met ports with notes and none suits.
 const SEARCHES: usize = 3;
 
@@ -51,14 +57,16 @@ pub(super) fn note_close(
 ) {
     let (Record { flow, tcp, .. }, policy) = (record, &cx.policy);
     let Some((first, last)) = tcp.closed_cleanly() else { return };
-    // A shared address comes to its later eighths only towards a server for which ports are short. The others need no note.
-    let is_early_eighth = || {
+    // A flow has any other shared port only towards a server for which ports are short.
+    let is_usual = || {
         let order = policy.port_order(slot, flow.kind, flow.server(), deaths);
-        Eighth::of(flow.mapping(), &policy.pool).is_some_and(|it| order[..PAIRED_EIGHTHS].contains(&it))
+        Eighth::of(flow.mapping(), &policy.pool).is_some_and(|it| order[..UNNOTED_EIGHTHS].contains(&it))
+            || policy.pool.shared_addresses() >= MANY_ADDRESSES
+                && is_paired(&flow.client_key(), flow.mapping(), policy)
     };
     if policy.format < FORMAT_9
         || last.wrapping_sub(first) >> SECTOR_BITS != 0
-        || policy.pool.is_shared(flow.mapping()) && is_early_eighth()
+        || policy.pool.is_shared(flow.mapping()) && is_usual()
     {
         return;
     }

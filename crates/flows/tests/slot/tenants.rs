@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddrV4};
 use std::time::Duration;
 
 use ferry_flows::{Discard, Verdict};
-use ferry_wire::config::Timeouts;
+use ferry_wire::config::{PublicAddress, Timeouts};
 use ferry_wire::tenant::{Tenant, TenantRoute};
 use ferry_wire::{Config, Network, Side, TenantId};
 
@@ -176,6 +176,17 @@ fn pairing_gives_way_so_that_nothing_is_refused_until_the_pool_is_nearly_full() 
     }
 }
 
+/// A slot has four ports of each address, and so of the host's.
+#[test]
+fn a_host_keeps_one_address_for_a_thousand_connections_in_a_pool_of_384_with_the_default_slots() {
+    let public = (0..384).map(|n| PublicAddress::new((0xC612_0000 + n).into(), false)).collect();
+    let mut tier = Tier::new(&Config { public, ..config(Config::default_slots(384)) });
+    for host in (0..10).map(|n| nth_of_many(TENANT, n)) {
+        let addresses = (0..1000).map(|n| open(&mut tier, Side::Tenants, syn(nth(host, n), SERVER)).unwrap());
+        assert_eq!(BTreeSet::from_iter(addresses).len(), 1, "{host}");
+    }
+}
+
 /// How many flows a thousand hosts open, in a pool of 256,000 ports, before one of them gets a second address.
 fn flows_until_unpaired(slots: u32) -> u32 {
     let mut tier = Tier::new(&with_addresses(slots, 4));
@@ -191,7 +202,7 @@ fn flows_until_unpaired(slots: u32) -> u32 {
 fn hosts_keep_to_their_addresses_until_the_pool_is_three_quarters_full() {
     let flows = [128, 512, 2048].map(flows_until_unpaired);
     assert!(
-        flows.iter().zip([191_000, 137_000, 56_900]).all(|(&now, least)| now >= least),
+        flows.iter().zip([219_000, 185_000, 127_000]).all(|(&now, least)| now >= least),
         "it has become worse: {flows:?}"
     );
     assert!(flows.iter().all(|&it| it > 192_000), "a host got a second address after {flows:?} flows");
