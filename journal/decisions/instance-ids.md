@@ -44,3 +44,8 @@ A dead instance's id is not reused while it may wake, since `ferry forget --inst
 
 The runbook's example rests on one run of `eighth-vxlan` at c7a89452 on family 26, with 1.1 s stolen: 1,085 ns in an instance, 949 in a switch, and 187 bytes a flow. Over loopback the kernel's receiving is charged to the sender, so the example
 plans with the higher figure of [the wire rig](af-xdp.md), 3,944 ns on a build of format 7. Its share for the instance is 53% of the 3,303 ns with AF_XDP, which changes only the switch's side.
+
+## Tried on real processes
+
+The leader was killed as 24 instances started, in eleven runs, and none logged a clash. In the three runs that went on to a scale, two filled all 24. The third lacked [one that could not bind its port](../bugs/port-zero-taken.md).
+`ferry roll` replaced three instances with automatic ids, and each got its own id back.
