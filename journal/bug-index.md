@@ -117,6 +117,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [kill-twice](bugs/kill-twice.md): a kill that was repeated with its key ended later connections
 - [lost-host](bugs/lost-host.md): a roll could not get past a host that never came back
 - [nat-log-tail](bugs/nat-log-tail.md): a killed instance loses the NAT log's last lines
+- [port-zero-taken](bugs/port-zero-taken.md): an instance that listens on port 0 sometimes exits as it starts
 - [replayed-key](bugs/replayed-key.md): a request that comes again with its key is told that nothing was changed
 - [reroll-lifts-cordon](bugs/reroll-lifts-cordon.md): a roll that is begun again loses an operator's cordon
 - [roll-absent](bugs/roll-absent.md): `ferry roll` exited with 0 although it had passed over an instance
@@ -561,7 +562,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
-- [port-zero-taken](bugs/port-zero-taken.md): an instance that listens on port 0 sometimes exits as it starts
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement

@@ -1,5 +1,6 @@
 +++
 status = "mended"
+mechanism = "Commands, the API and upkeep"
 +++
 
 # port-zero-taken: an instance that listens on port 0 sometimes exits as it starts
