@@ -34,3 +34,7 @@ At c7a89452 a fresh clone took 894 s: 181 to build and lint, 238 for computing, 
 
 A profile of the seeds and the races is flat: `memmove` has 5%, the allocator about 8%, and no function of ours over 4.3%. So no small change to the simulator would save much.
 The scenarios were left as they are, one at a time on the whole machine, since that is part of their conditions.
+
+With those changes, and a day's new tests, one run in a fresh clone took 807 s: 344 to build, lint and compute, 163 for the lanes and 300 for the scenarios. The hypervisor took 178 s of its 32 cores' time.
+So the overlap and the line tables together saved 75 s, and were not timed apart. The order of the lanes saved 14 s. One seed and some races failed in that run for changes in the product, and ran to their ends.
+`make check` has not been timed on an idle machine.
