@@ -47,7 +47,7 @@ fn step_error(keys: &str) -> String {
 #[test]
 fn every_shipped_scenario_is_good() {
     let list = |folder| fs::read_dir(format!("{}/../../{folder}", env!("CARGO_MANIFEST_DIR"))).unwrap();
-    for entry in list("scenarios").chain(list("scenarios/faults")) {
+    for entry in ["scenarios", "scenarios/busy", "scenarios/faults"].into_iter().flat_map(list) {
         let path = entry.unwrap().path();
         if path.is_file() {
             Scenario::parse(&fs::read_to_string(&path).unwrap()).unwrap_or_else(|e| panic!("{path:?}: {e}"));
