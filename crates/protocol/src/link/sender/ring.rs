@@ -43,10 +43,11 @@ pub struct RingLink {
     is_wanted: bool,
 }
 
-/// Bundles that the worker has set aside. Every turn asks for the two times, and the bundles are seldom in the cache.
+/// Bundles that the worker has set aside. Every turn asks for their size and the two times, and the bundles are seldom in the cache.
 struct Parked {
     /// Each with when it is sent again, in that order.
     bundles: VecDeque<(Time, Bundle)>,
+    bytes: usize,
     first_due: Time,
     oldest_accepted: Time,
 }
@@ -56,11 +57,13 @@ impl Parked {
         let first_due = bundles.front().map_or(Time::NEVER, |&(due, _)| due);
         let oldest_accepted =
             bundles.iter().map(|(_, bundle)| bundle.accepted_at).fold(Time::NEVER, Time::min);
-        Self { bundles, first_due, oldest_accepted }
+        let bytes = bundles.iter().map(|(_, bundle)| bundle.entries.len()).sum();
+        Self { bundles, bytes, first_due, oldest_accepted }
     }
 
     fn push(&mut self, due: Time, bundle: Bundle) {
         let due = self.bundles.back().map_or(due, |&(last, _)| due.max(last));
+        self.bytes += bundle.entries.len();
         self.first_due = self.first_due.min(due);
         self.oldest_accepted = self.oldest_accepted.min(bundle.accepted_at);
         self.bundles.push_back((due, bundle));
@@ -150,6 +153,12 @@ impl Link {
     #[inline]
     pub(super) fn oldest_unread_in_ring(&self) -> Time {
         self.ring.as_ref().map_or(Time::NEVER, |ring| ring.writer.oldest_accepted())
+    }
+
+    /// Goes before [`Self::give_up`], which would otherwise copy and look through runs that the worker has processed.
+    pub fn collect_receipts(&mut self, now: Time, store: &RetransmitBuffer, timing: &Timing) {
+        // The next poll finds the same error, and closes the ring.
+        self.collect(now, store, timing).ok();
     }
 
     /// Like [`Self::give_up`], which calls it.

@@ -7,6 +7,7 @@ use ferry_flows::prefetch;
 use ferry_wire::Time;
 use ferry_wire::datagram::{HEADER_BYTES, Label, RUN_BYTES};
 
+use super::RingLink;
 use crate::link::sender::{LONGEST_BUNDLE, Link, TIMEOUT};
 use crate::link::store::RetransmitBuffer;
 use crate::ring::RunLimits;
@@ -35,13 +36,14 @@ impl Link {
         }
     }
 
-    /// Whether all that it stores is in its ring, and nothing calls for a spill.
+    /// Whether all that it stores is in its ring or parked, and nothing calls for a spill or a retransmit.
     #[inline]
     fn is_all_in_ring(&self, now: Time) -> bool {
         self.ring.as_ref().is_some_and(|ring| {
             let is_troubled = self.succession.may_have_successor(now) || self.catch_up.is_surging(now);
             let is_disturbed = is_troubled || ring.is_spilling || ring.is_full || ring.is_wanted;
-            !is_disturbed && self.address.is_some() && ring.writer.bytes() == self.stored_bytes()
+            let is_all_here = ring.writer.bytes() + ring.parked.bytes == self.stored_bytes();
+            !is_disturbed && self.address.is_some() && is_all_here && now < ring.parked.first_due
         })
     }
 
@@ -88,7 +90,7 @@ impl Link {
         self.succession.expose(ring.writer.extend(limits, packets));
         self.stored_bytes += bytes;
         self.queued_packets += count;
-        debug_assert_eq!(self.stored_bytes, ring.writer.bytes());
+        debug_assert_eq!(self.stored_bytes, ring.writer.bytes() + ring.parked.bytes);
     }
 
     /// Whether packets have been written straight into its ring in this turn.
@@ -103,9 +105,9 @@ impl Link {
         if !(self.has_unpublished() && self.is_all_in_ring(now)) {
             return None;
         }
-        let writer = &mut self.ring.as_mut()?.writer;
+        let RingLink { writer, parked, .. } = self.ring.as_mut()?;
         writer.tell_pressed(false);
         writer.publish(self.admission.demand(now, self.queued_packets, writer.oldest_accepted()), (0, 0));
-        Some((now + TIMEOUT).min(self.admission.expire_held(now)))
+        Some((now + TIMEOUT).min(parked.first_due).min(self.admission.expire_held(now)))
     }
 }
