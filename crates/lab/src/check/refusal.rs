@@ -66,6 +66,6 @@ impl Refusal {
 }
 
 /// Ones' complement has two zeros.
-fn same_checksum(one: u16, other: u16) -> bool {
+pub(super) fn same_checksum(one: u16, other: u16) -> bool {
     one % 0xFFFF == other % 0xFFFF
 }

@@ -156,6 +156,10 @@ impl FakeTier {
         let Some(flow) = self.flows.get_mut(&tuple.client).filter(answers) else {
             return (slot, packet.refusal());
         };
+        // It is of an old connection that had this port.
+        if is_reply && packet.tcp().is_some_and(|tcp| !tcp.syn) && flow.senders[1].end.is_none() {
+            return (slot, packet.refusal());
+        }
         flow.packets += 1;
         match packet.tcp() {
             Some(tcp) if flow.track(tcp, packet.payload.len() as u32, is_reply) => {

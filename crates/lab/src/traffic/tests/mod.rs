@@ -3,6 +3,7 @@
 mod bench;
 mod defects;
 mod fake_tier;
+mod prompts;
 mod shedding;
 mod workload;
 
