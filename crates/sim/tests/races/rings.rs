@@ -168,3 +168,16 @@ fn a_worker_that_is_short_of_cpu_delays_no_packet_by_over_50_ms_in_a_move() {
     assert!(set < ms(50), "{set:?} with a linger that is set");
     assert!(doubled < ms(50), "a hold came on top of a doubled linger: {doubled:?}, not {set:?}");
 }
+
+#[test]
+fn the_links_to_a_large_tiers_successors_keep_their_rings() {
+    let mut setup = Setup { rings: Some(Rings::PLAIN), threads: vec![1; 4], ..Setup::plain(12) };
+    setup.config.switches = 26;
+    let (mut script, switches) = (Script::with(setup), Vec::from_iter((0..26).map(switch)));
+    script.begin(Goal::Scale(4)).wait(s(1)).now(&[A], Harm::Crash, FOR_GOOD).wait(s(2));
+    let before = total(&script, &switches, "ring_spills_total");
+    assert!(before > 0 && script.serving().contains(&0));
+    assert_eq!(script.wait(s(2)).serving(), [1, 2, 3]);
+    assert_eq!(total(&script, &switches, "ring_spills_total"), before);
+    script.end();
+}
