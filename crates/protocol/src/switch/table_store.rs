@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::witness::TableFile;
-use ferry_wire::{Identity, Incarnation, Time};
+use ferry_wire::{Identity, Incarnation, SwitchId, Time};
 
 use crate::{Outbox, Save};
 
@@ -16,6 +16,9 @@ const GAP: Duration = Duration::from_millis(100);
 /// Moves are written only once there has been none for this long, so that a rescale keeps no disk busy. Workers
 /// redirect a switch that has missed some.
 const MOVES_SETTLE: Duration = Duration::from_secs(1);
+/// Each switch waits this much longer than the one before it. A large table takes milliseconds to encode, and hundreds of
+/// switches may share a host and a disk.
+const STAGGER: Duration = Duration::from_millis(8);
 
 /// What a file has. None is a file that nothing can be recovered from.
 type Contents = Option<(Identity, Incarnation, Version)>;
@@ -27,8 +30,8 @@ pub struct TableStore {
     written_at: Option<Time>,
     /// The latest version that brought more than moves,
     urgent: Version,
-    /// and when a slot last moved.
-    moved_at: Time,
+    /// and when to write one that has brought only moves.
+    moves_due_at: Time,
     /// What [`TableFile::was_leaving`] is to be,
     pub was_leaving: bool,
     /// and what it was in the last write.
@@ -50,9 +53,9 @@ impl TableStore {
         }
     }
 
-    pub fn note_change(&mut self, now: Time, version: Version, is_only_moves: bool) {
+    pub fn note_change(&mut self, now: Time, id: SwitchId, version: Version, is_only_moves: bool) {
         if is_only_moves {
-            self.moved_at = now;
+            self.moves_due_at = now + MOVES_SETTLE + STAGGER * id.0.into();
         } else {
             self.urgent = version;
         }
@@ -95,7 +98,7 @@ impl TableStore {
             _ if self.wrote_leaving != self.was_leaving => now,
             (Some(old), Some(new)) if (old.0, old.1) == (new.0, new.1) => match old.2 < self.urgent {
                 true => self.written_at.map_or(now, |at| at + GAP),
-                false => self.moved_at + MOVES_SETTLE,
+                false => self.moves_due_at,
             },
             _ => now,
         };
