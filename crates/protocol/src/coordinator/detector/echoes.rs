@@ -86,6 +86,11 @@ impl Echoes {
         self.reports(workers).flat_map(|report| &report.silent).copied().collect()
     }
 
+    /// Whether this worker finds a next hop silent, and did not at that time.
+    pub fn has_lost_one_since(&self, time: Time, worker: Owner) -> bool {
+        self.reports(&[worker]).any(|report| report.silent_since.iter().any(|&since| since > time))
+    }
+
     /// Whether none of these workers finds a next hop silent.
     pub fn answers_all(&self, via: SocketAddr, workers: &[Owner]) -> bool {
         self.reports(workers).all(|report| is_left_out(via, &report.silent))

@@ -221,3 +221,38 @@ fn an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next
     ask_unforced(script.wait(s(8)), Goal::Scale(2));
     assert!(!script.wait(s(5)).serving().contains(&1), "the ignored spare was filled");
 }
+
+/// Three instances are growing to six, and each of the new ones has some slots.
+fn half_grown() -> Script {
+    let mut setup = Setup { threads: vec![1; 6], ..Setup::plain(1536) };
+    setup.config.edge.routes.iter_mut().for_each(|route| route.via = NEXT_HOPS[..2].into());
+    let mut script = Script::silent(setup, 0);
+    script.begin(Goal::Scale(3)).wait(s(3));
+    script
+        .world
+        .request(script.world.leader(), Request::Begin { goal: Goal::Scale(6), force: false, key: None });
+    assert!((0..5000).any(|_| script.wait(ms(1) / 10).serving().len() == 6));
+    assert!(script.outcome().is_none());
+    script
+}
+
+/// As when the switch that carries its answers is frozen. Workers report its return at different times, and for that moment
+/// the later ones seem to be ignored.
+#[test]
+fn a_scale_ends_evenly_though_a_next_hop_answers_nobody_for_a_second() {
+    let ends = [700, 800, 900, 1000, 1100, 1200].map(|lasts_ms| {
+        let mut script = half_grown();
+        script.world.afflict(0, ferry_sim::fault::Ailment::Mute, ms(lasts_ms));
+        (script.wait(s(8)).outcome(), shares(&script))
+    });
+    assert_eq!(ends, [(); 6].map(|()| (Some(Outcome::Complete), vec![256; 6])));
+}
+
+#[test]
+fn a_scale_waits_only_a_while_for_an_instance_that_has_lost_a_next_hop() {
+    let mut script = half_grown();
+    ignore(script.now(&CONTROL_PLANE[3..], Harm::Freeze, ms(900)), 5);
+    assert_eq!(script.wait(s(3)).outcome(), None);
+    assert_eq!(script.wait(s(3)).outcome(), Some(Outcome::Complete));
+    assert!(shares(&script)[5] < 256);
+}
