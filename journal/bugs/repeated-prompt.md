@@ -20,10 +20,21 @@ Each copy of a SYN earns one such ACK. The record notes that it has been sent, i
 The one ACK still has the number 0xffffffff. A client that is opening a connection ignores that number, and the server's own may be of another client's connection.
 
 ## Cost
-If that ACK is lost, the client repeats its SYN after its own timeout. `ferry-lab` has not been taught that one such ACK for each SYN has a reason.
+If that ACK is lost, the client repeats its SYN after its own timeout.
+
+## Whether the remaining ACKs are right
+`ferry-lab` went on calling up to 67 of them corrupted in a run. They are right. A client in SYN-SENT finds an ACK of its SYN's own number unacceptable, and resets it. Linux then repeats the SYN at once,
+and by then the tier has reset the server's old connection. The ACK has no data, and no number of any other connection.
+
+So the runner now accepts one for each SYN that one of its servers has answered for an old connection, until the client has had a SYN-ACK. It must go to that client from that server, on the client's side, with the
+sequence number 0xffffffff, the SYN's number, no other flag, option or data, and right checksums. Anything else is still corrupted.
+
+An old connection's own bare ACK can draw a prompt too, if it arrives just after the SYN. The runner would take that for corrupted if the old connection had been reset in between, which no run has shown.
 
 ## Tests
 In `crates/flows/tests/slot/restarts.rs`:
 
 - `one_syn_draws_one_ack_from_the_tier_however_many_the_server_sends`
 - `each_copy_of_the_syn_draws_one_more_wherever_the_slot_has_moved`
+
+`crates/lab/src/traffic/tests/prompts.rs` has the checker's.
