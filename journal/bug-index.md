@@ -203,6 +203,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [changed-core](bugs/changed-core.md): a worker that changes cores overtakes its own packets
 - [core-wait](bugs/core-wait.md) (**requirement**): on a machine with no core to spare, a move pauses flows for over 50 ms
 - [deadline-40](bugs/deadline-40.md) (**open**): `hold_deadline = "40ms"` breaks the 50 ms
+- [failover-spills-rings](bugs/failover-spills-rings.md): a failover in a large tier sent thousands of links from their rings to UDP
 - [forged-icmp](bugs/forged-icmp.md): any host that can send ICMP to an instance makes it drop other tenants' packets
 - [heavy-slot](bugs/heavy-slot.md) (**requirement**): a slot that fills half of a switch's store within one hold never moved
 - [large-hand-over](bugs/large-hand-over.md): a slot whose flows change faster than they are copied was paused for too long, or did not move
@@ -394,6 +395,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [blind-fill](bugs/blind-fill.md): a new instance that reached no switch could be filled in its first second
 - [blocked-spare](bugs/blocked-spare.md): a spare that no move reaches keeps another instance from exiting
 - [carved-exception](bugs/carved-exception.md): a file's tenants were applied against the old routes
+- [complete-but-uneven](bugs/complete-but-uneven.md): a scale was called complete with an instance nearly empty, after a switch had stalled
 - [complete-with-dead-instance](bugs/complete-with-dead-instance.md): a scale was called complete though one of its instances had died
 - [drained-heir](bugs/drained-heir.md): a drained instance inherits while another spare stands by
 - [false-fill](bugs/false-fill.md): `ferry fill N` says `complete` when N has no slot
