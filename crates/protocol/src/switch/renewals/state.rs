@@ -29,6 +29,8 @@ pub struct Renewals {
     pub overflow: Overflow,
     /// Until then it revives no lease that has lapsed.
     pub revives_from: Time,
+    /// Since its last report it has declined to revive a lease, while it had heard no leader.
+    pub has_put_off_revival: bool,
     /// It has recovered from the file of a process that was leaving.
     pub may_have_resigned: bool,
 }
