@@ -80,6 +80,39 @@ fn a_scale_spreads_its_home_slots_even_before_they_have_any_load() {
     assert!(held.len() == 4 && held.values().all(|it| (3..=5).contains(it)), "{held:?}");
 }
 
+/// Its first four home slots have over half of its packets, and a scale that went by slots would leave those together.
+#[test]
+fn a_scale_spreads_them_by_their_load_and_so_does_a_rebalance_after_a_death() {
+    const PACKETS: [usize; 16] = [8, 6, 5, 4, 3, 3, 2, 2, 1, 1, 1, 1, 1, 1, 1, 1];
+    let mut setup = with_own_address(2048, Tenant::default());
+    setup.threads = vec![1; 4];
+    let (script, home) = &mut folded(setup);
+    let busiest_over_mean = |script: &mut Script, seconds| {
+        for step in 0..seconds * 200 {
+            for (&slot, packets) in home.iter().zip(PACKETS) {
+                if step == 0 {
+                    script.world.traffic.open(slot, true, false);
+                }
+                (0..packets).for_each(|_| script.world.traffic.send_payload(slot, 8));
+            }
+            script.skip(ms(5));
+        }
+        let (table, mut loads) = (&script.world.cluster().table, BTreeMap::new());
+        for (slot, packets) in home.iter().zip(PACKETS) {
+            *loads.entry(table.slots[slot.index()].owner).or_insert(0) += packets;
+        }
+        let busiest = loads.into_values().max().unwrap();
+        (busiest * script.serving().len()) as f64 / PACKETS.iter().sum::<usize>() as f64
+    };
+    busiest_over_mean(script, 3);
+    let after_scale = busiest_over_mean(script.begin(Goal::Scale(4)), 5);
+    assert!(script.serving().len() == 4 && after_scale < 1.1, "{after_scale}");
+    script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(6));
+    busiest_over_mean(script, 3);
+    let after_death = busiest_over_mean(script.begin(Goal::Rebalance), 5);
+    assert!(script.serving().len() == 3 && after_death < 1.1, "{after_death}");
+}
+
 #[test]
 fn it_gets_its_whole_quota_wherever_its_home_slots_are_and_no_more() {
     let tenant = Tenant { max_ports: Some(48), home_slots: Some(1), ..Tenant::default() };
