@@ -9,6 +9,7 @@ use std::hash::Hash;
 use ferry_sim::model::histories::{self, Histories};
 use ferry_sim::model::lease::{self, Grantors, Leases};
 use ferry_sim::model::restarts::{self, Restarts};
+use ferry_sim::model::successors::{self, Successors};
 use ferry_sim::model::voters::{self, Changes, Scope};
 use ferry_sim::model::witnesses::{self, Witnesses};
 use ferry_sim::model::{Flaw, Protocol};
@@ -32,6 +33,7 @@ impl Checkable for Leases {}
 impl Checkable for Changes {}
 impl Checkable for Witnesses {}
 impl Checkable for Restarts {}
+impl Checkable for Successors {}
 
 /// Visits every state. No promise may break, and every situation must be reached.
 fn holds(model: impl Checkable) {
@@ -202,6 +204,14 @@ fn the_voters_change_with_one_owner_and_no_gap() {
     }
 }
 
+#[test]
+fn successors_let_refused_clients_in_with_no_remap_and_no_wrong_client() {
+    // Any number of deaths makes for paths too long to search in depth.
+    let checker = Successors(None).checker().threads(THREADS).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
 /// One test for each flaw: the bounds that show it, and the promise that it breaks.
 macro_rules! flaws {
     ($($name:ident: $flaw:ident in $protocol:ident breaks $promise:literal;)*) => {$(
@@ -263,6 +273,26 @@ mod without_its_rule {
     fn a_restarted_switch_greets_nobody() {
         let flaw = Some(lease::Flaw::RestartedSwitchGreetsNobody);
         breaks(Leases { grantors: Grantors::Switches, flaw }, "the switches suffice");
+    }
+
+    #[test]
+    fn a_successor_lets_clients_in_wrongly() {
+        use successors::Flaw::*;
+        for flaw in [AdmitUntold, AdmitAtOnce, ForgetOrphans] {
+            println!("{flaw:?}");
+            breaks(Successors(Some(flaw)), "no flow is remapped untold");
+        }
+        for flaw in [
+            ForgetOrphansPorts,
+            GiveAnyEighthEarly,
+            IgnoreDeathsSinceClean,
+            CleanOnceQuarantineIsOver,
+            CleanBesideFlowOfFormat8,
+            TakeDeadOwnersReport,
+        ] {
+            println!("{flaw:?}");
+            breaks(Successors(Some(flaw)), "no packet reaches another client");
+        }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! deadline may pass at any moment. A message, once sent, stays in the network and may be delivered any
 //! number of times or never, which is every loss, delay and duplicate at once. A node that crashes, freezes
 //! or is cut off is one that is not given another step.
+//! What a slot does about a dead owner's UDP has a model of its own in [`successors`].
 //!
 //! Leases need time, so they have a model of their own in [`lease`]. It shows that a worker has no lease once
 //! the log says `expired`, and [`voters`] shows the same while switches come and go.
@@ -21,6 +22,7 @@ mod log;
 mod network;
 mod promises;
 pub mod restarts;
+pub mod successors;
 mod switch;
 pub mod voters;
 pub mod witnesses;
