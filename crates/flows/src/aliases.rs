@@ -15,7 +15,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use foldhash::HashMap;
 
 use crate::hash::Hasher;
-use crate::record::{Flow, Tuple};
+use crate::key::Tuple;
+use crate::record::Flow;
 
 /// Those of one slot.
 #[derive(Clone, Debug, Default)]
@@ -163,7 +164,7 @@ mod tests {
     use siphasher::sip::SipHasher13;
 
     use super::*;
-    use crate::record::Kind;
+    use crate::key::Kind;
 
     fn host(number: u128) -> SocketAddr {
         (Ipv6Addr::from(0x2001_0db8 << 96 | number), 80).into()

@@ -7,7 +7,7 @@ use std::hint::select_unpredictable;
 use std::net::SocketAddr;
 
 use crate::hash::Hasher;
-use crate::record::Tuple;
+use crate::key::Tuple;
 
 /// A backend that takes new connections.
 #[derive(Clone, Copy, Debug)]

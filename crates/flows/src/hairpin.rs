@@ -19,7 +19,7 @@ use ferry_wire::table::RoutingTable;
 use zerocopy::FromBytes;
 
 use crate::Policy;
-use crate::record::{Kind, Way};
+use crate::key::{Kind, Way};
 
 /// Every link carries a packet of this size whole.
 const UNFRAGMENTED_BYTES: u16 = 576;

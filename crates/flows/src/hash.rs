@@ -9,7 +9,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4};
 use ferry_wire::{Network, SlotId};
 use siphasher::sip::SipHasher13;
 
-use crate::record::{Key, Tuple, Way};
+use crate::key::{Key, Tuple, Way};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Hasher([u64; 3]);

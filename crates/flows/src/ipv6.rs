@@ -10,8 +10,8 @@ use ferry_wire::packet::{Protocol, icmp, ipv6};
 use ferry_wire::{Network, Side};
 
 use crate::aliases::first_choice;
+use crate::key::{Key, Kind, Tuple, Way};
 use crate::lookup::check_transport;
-use crate::record::{Key, Kind, Tuple, Way};
 use crate::{Discard, Lookup, Policy, Steering};
 
 /// What a sound packet says by itself.

@@ -7,7 +7,7 @@ use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::{Protocol, icmp, ipv4, tcp, udp};
 use ferry_wire::{Network, Side};
 
-use crate::record::{Key, Kind, Tuple, Way};
+use crate::key::{Key, Kind, Tuple, Way};
 use crate::{Discard, Policy};
 
 /// A packet that has been read, and is ready for its slot.

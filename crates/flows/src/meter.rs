@@ -10,7 +10,8 @@ use foldhash::HashMap;
 
 use crate::Policy;
 use crate::aliases::Aliases;
-use crate::record::{Flow, Kind, Way};
+use crate::key::{Kind, Way};
+use crate::record::Flow;
 
 /// Outbound, and inbound.
 type Volumes = [Volume; 2];

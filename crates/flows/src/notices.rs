@@ -12,7 +12,8 @@ use ferry_wire::{Network, Side, SlotId};
 
 use crate::Context;
 use crate::aliases::Aliases;
-use crate::record::{Record, Tuple, Way};
+use crate::key::{Tuple, Way};
+use crate::record::Record;
 
 /// About 100 MB. An end that finds no room is told when it next sends.
 const MOST_NOTICES: usize = 1 << 20;

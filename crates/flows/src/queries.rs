@@ -12,7 +12,7 @@
 use ferry_wire::packet::udp;
 use siphasher::sip::SipHasher13;
 
-use crate::record::{Key, Kind};
+use crate::key::{Key, Kind};
 use crate::timeouts::Class;
 
 /// A flow that has had this many exchanges is a stream. One lookup can take two, for the A and the AAAA record.

@@ -14,7 +14,8 @@ use prefix_trie::PrefixMap;
 
 use crate::Cause;
 use crate::aliases::Aliases;
-use crate::record::{Flow, Kind, Way};
+use crate::key::{Kind, Way};
+use crate::record::Flow;
 
 /// Each has the version of its latest removal.
 #[derive(Clone, Debug, Default)]

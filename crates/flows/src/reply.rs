@@ -12,7 +12,7 @@ use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Error, Protocol, icmp, ip, ipv6, tcp};
 use ferry_wire::{Side, Time};
 
-use crate::record::{Key, Tuple, Way};
+use crate::key::{Key, Tuple, Way};
 use crate::{Context, Discard, Lookup, Policy, Verdict};
 
 /// It holds a second's worth of tokens.

@@ -10,7 +10,7 @@ use zerocopy::network_endian::U16;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::aliases::Aliases;
-use crate::record::Tuple;
+use crate::key::Tuple;
 
 /// Gives a packet new addresses and ports, and counts this hop.
 #[inline(always)]

@@ -16,8 +16,8 @@ use multiversion::multiversion;
 use zerocopy::FromBytes;
 
 use crate::Policy;
+use crate::key::{Tuple, Way};
 use crate::lookup::port_key;
-use crate::record::{Tuple, Way};
 use crate::service_ports::is_always_a_service;
 
 /// IPv4, with a header of five words.

@@ -8,8 +8,9 @@ use foldhash::HashMap;
 use ipnet::{IpNet, Ipv4Net};
 use prefix_trie::PrefixMap;
 
+use crate::key::Kind;
 use crate::pool::Pool;
-use crate::record::{Flow, Kind};
+use crate::record::Flow;
 use crate::table::Party;
 
 /// For each of its routes, the numbers of that route and of its next hops.

@@ -7,7 +7,6 @@ use ferry_wire::packet::Protocol;
 
 use crate::clock::Timeout;
 use crate::queries::Queries;
-use crate::record::Record;
 
 /// For its late packets. After that only its port's hold-down is remembered.
 const CLOSED_FLOW_LASTS: Duration = Duration::from_secs(2);
@@ -58,20 +57,6 @@ pub struct Waits {
     pub closed_ns: u64,
     pub hold_down_ns: u64,
     pub inherited_ports_ns: u64,
-}
-
-impl Record {
-    /// The one that the configuration gives such a flow. At ports 53 and 123, all but a lookup gets that of UDP at least.
-    #[inline(always)]
-    pub fn idle_timeout(&self, protocol: Protocol, waits: &Waits) -> Timeout {
-        let class = Class::of(protocol, self.flow.server().port());
-        let own = waits.idle[class as usize];
-        if class == Class::DnsNtp && !self.tcp.queries().is_lookup() {
-            own.max(waits.idle[Class::Udp as usize])
-        } else {
-            own
-        }
-    }
 }
 
 impl Waits {

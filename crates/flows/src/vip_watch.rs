@@ -11,7 +11,7 @@ use foldhash::HashMap;
 use rand_chacha::rand_core::Rng;
 
 use crate::hash::scale;
-use crate::record::{Key, Way};
+use crate::key::{Key, Way};
 use crate::reply::TokenBucket;
 use crate::{Context, Discard};
 

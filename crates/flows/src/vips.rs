@@ -11,8 +11,9 @@ use foldhash::{HashMap, HashSet};
 use crate::aliases::Aliases;
 use crate::balance::Candidate;
 use crate::hash::Hasher;
+use crate::key::{Kind, Tuple, Way};
 use crate::prefetch;
-use crate::record::{Flow, Kind, Tuple, Way};
+use crate::record::Flow;
 use crate::timeouts::is_query_port;
 
 /// The processor fetches the rest of a longer list by itself.

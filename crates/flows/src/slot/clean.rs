@@ -6,12 +6,13 @@ use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use ferry_wire::table::PORT_ORDERS;
 use ferry_wire::{Network, SlotId};
 
-use super::Slot;
-use super::quarantine::{has_uncovered_backend, is_in_others_eighth, service_port};
+use super::eighths::{has_uncovered_backend, is_in_others_eighth, service_port};
+use super::{CleanSearch, Slot};
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
+use crate::key::{Key, Kind, Way};
 use crate::ports::Ports;
-use crate::record::{Flow, Key, Kind, Record, Way};
+use crate::record::{Flow, Record};
 use crate::timeouts::Class;
 use crate::{Context, Policy};
 
@@ -19,15 +20,6 @@ use crate::{Context, Policy};
 const UNCLEAN: u8 = 0x85;
 /// So many chunks of 32 records are read in a step.
 const SEARCH_CHUNKS: u32 = 16;
-
-/// A search for the flows that keep a slot from being clean. It does not move with the slot.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Search {
-    /// How many ports the slot had when it began. A slot that gets its first few may give UDP any.
-    ports: usize,
-    /// The chunk at which it goes on, unless it has found none.
-    next: Option<u32>,
-}
 
 impl Slot {
     /// Whether a new flow can keep clear of all that servers may send for lost flows, without knowing of any.
@@ -94,7 +86,7 @@ impl Slot {
             let is_found = |flow| is_unclean(flow, self.aliases(), self.id, self.deaths, policy);
             places.find(|&it| is_found(&self.table.get(it).flow)).map(|it| it.chunk() as u32).or(next)
         });
-        self.clean_search = Some(Search { ports, next });
+        self.clean_search = Some(CleanSearch { ports, next });
     }
 
     /// The count of its deaths, if it is clean and the table does not say so yet.

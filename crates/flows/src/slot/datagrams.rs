@@ -1,8 +1,9 @@
 //! The path of a UDP datagram or an echo whose flow has a record.
 
 use super::Slot;
+use crate::key::{Key, Way};
 use crate::queries::Id;
-use crate::record::{Key, Record, Way};
+use crate::record::Record;
 use crate::table::Place;
 use crate::timeouts::Waits;
 use crate::{Context, Discard, Lookup};

@@ -16,8 +16,9 @@ use ferry_wire::format::FORMAT_9;
 
 use super::Slot;
 use crate::clock::Deadline;
+use crate::key::{Key, Kind};
 use crate::ports::{ENDED_FLOW, Eighth, Ports, is_paired};
-use crate::record::{Flow, Key, Kind, Record};
+use crate::record::{Flow, Record};
 use crate::tcp::Tracker;
 use crate::{Context, Policy};
 

@@ -8,8 +8,9 @@ use ferry_wire::packet::{Protocol, ip};
 
 use super::Slot;
 use crate::clock::Deadline;
+use crate::key::{Key, Kind, Tuple, Way};
 use crate::ports::Ports;
-use crate::record::{Key, Kind, Record, Tuple, Way};
+use crate::record::Record;
 use crate::service_ports::is_always_a_service;
 use crate::tcp::Segment;
 use crate::timeouts::Class;

@@ -11,16 +11,16 @@
 //! A router may be slower than the configuration says, and then such a flow is live after all. So both ends of UDP or an echo are told.
 
 use std::cell::Cell;
-use std::time::Duration;
 
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::packet::Protocol;
-use serde::{Deserialize, Serialize};
 
+use super::Slot;
+use super::expiry::end_flow;
 use super::shares::hurried_handshake_ns;
-use super::{Slot, end_flow};
 use crate::clock::Deadline;
-use crate::context::{Stage, before};
+use crate::context::before;
+use crate::due::Stage;
 use crate::record::Record;
 use crate::table::Place;
 use crate::timeouts::{Class, Waits};
@@ -30,46 +30,6 @@ use crate::{Cause, Context, Discard};
 const SEARCH_GAP_NS: u64 = 100_000_000;
 /// For so long after one, the shares that guard against kept flows do not apply.
 const SEARCH_LASTS_NS: u64 = 1_000_000_000;
-
-/// What a worker knows while switches that the router has left hold its watermark back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct SilentSwitches {
-    /// What [`Context::lag`] would be without them.
-    pub lag_of_others: Duration,
-    /// For how long, at least, the router has sent none of them a packet.
-    pub unrouted_for: Duration,
-}
-
-impl SilentSwitches {
-    /// Whether the others have delivered all that came for a whole timeout after the router left. The slot may have
-    /// spent that time with an owner whose clock is a tenth slower.
-    fn have_outlasted(self, timeout_ns: u64) -> bool {
-        self.unrouted_for.saturating_sub(self.lag_of_others)
-            >= Duration::from_nanos(timeout_ns + timeout_ns / 10)
-    }
-}
-
-/// How far a slot has given up, by its own clock. It moves with the slot, and never goes back.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct GivenUp {
-    /// The latest moment at which it did.
-    at_ns: u64,
-    /// The same for the quarantine and the notes of each [`Class`], whose timeouts differ.
-    by_class_ns: [u64; 4],
-    searched_ns: u64,
-}
-
-impl GivenUp {
-    /// Whether a slot whose clock has this reading can have got so far.
-    pub fn is_possible_at(&self, now_ns: u64) -> bool {
-        self.at_ns <= now_ns
-    }
-
-    /// Before this, no class needs its notes.
-    pub fn of_all_classes_ns(&self) -> u64 {
-        Class::CONNECTIONLESS.map(|class| self.by_class_ns[class as usize]).into_iter().min().unwrap_or(0)
-    }
-}
 
 impl Slot {
     /// No packet of this class that reached the tier before this reading is still waited for.

@@ -3,40 +3,15 @@
 //! The server of an earlier flow may still send to that port, and after a failover any early sender may be one. Some never
 //! stop. A slot has only digests of them, so it watches the port for a timeout to learn who they are.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
-
-use ferry_wire::Time;
 
 use super::Slot;
 use crate::Context;
 use crate::clock::Deadline;
-use crate::record::Kind;
+use crate::key::Kind;
+use crate::old_senders::{MOST_SENDERS, OldSenders, Watch};
 use crate::timeouts::Class;
-
-/// A port that has more stays held for all.
-const MOST_SENDERS: usize = 256;
-
-/// A worker's watches, by port. They do not move with a slot: its next owner begins afresh.
-#[derive(Clone, Debug, Default)]
-pub struct OldSenders(BTreeMap<SocketAddrV4, Watch>);
-
-#[derive(Clone, Debug)]
-struct Watch {
-    /// Shows that the slot has not been away.
-    taken_at: Time,
-    /// By then, whoever has not sent during the watch is no longer expected.
-    until: Deadline,
-    senders: BTreeSet<SocketAddrV4>,
-}
-
-impl OldSenders {
-    pub(super) fn note(&mut self, port: SocketAddrV4, sender: SocketAddrV4) {
-        if let Some(watch) = self.0.get_mut(&port).filter(|it| it.senders.len() <= MOST_SENDERS) {
-            watch.senders.insert(sender);
-        }
-    }
-}
 
 impl Slot {
     /// Whether a VIP may take this port's UDP, because none can come any more for a flow of this owner's or of a dead one's.

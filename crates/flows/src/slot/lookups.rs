@@ -5,8 +5,8 @@
 
 use super::Slot;
 use super::refusals::Orphans;
+use crate::key::Key;
 use crate::queries::Queries;
-use crate::record::Key;
 use crate::table::Place;
 use crate::timeouts::Class;
 use crate::{Context, Discard};

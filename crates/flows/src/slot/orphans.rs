@@ -11,13 +11,11 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
-use serde::{Deserialize, Serialize};
-
 use super::Slot;
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::hash::scale;
-use crate::record::{Key, Tuple, Way};
+use crate::key::{Key, Tuple, Way};
 use crate::tcp::Tracker;
 use crate::timeouts::Class;
 use crate::{Context, Policy};
@@ -36,18 +34,6 @@ const GROUPS: u64 = 1 << 13;
 /// public ports than this may note as many as it has, since each can have had a flow. Beyond that it holds a port down
 /// towards all servers that have orphans. Of backends' orphans it may note as many as it has room for flows.
 const MOST_NOTES: u32 = 1 << 12;
-
-/// What a slot needs in order to let the clients of one class in beside its orphans.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct Notes {
-    /// How many ports of orphans have been held down.
-    ports: u32,
-    /// Until then, an orphan may send to a port that is not held down.
-    unknown_ports: Deadline,
-    /// How many refusals have been noted in the timeout that ends then.
-    pub(super) refusals: u32,
-    pub(super) counted_until: Deadline,
-}
 
 impl Slot {
     /// Whether a packet that has no flow may be of one that was lost, and was still live at `at_ns`.

@@ -15,12 +15,14 @@ use zerocopy::{Immutable, IntoBytes, KnownLayout, TryFromBytes};
 
 use super::layout::{Column, FLOW, RECORD};
 use super::shares::is_short_of_ports;
-use super::{GivenUp, Quarantine, Slot, free_port, take_port};
+use super::{Slot, free_port, take_port};
 use crate::Policy;
 use crate::aliases::is_alias;
 use crate::clock::{Clock, Deadline};
 use crate::expiring::Entry;
+use crate::quarantine::Quarantine;
 use crate::record::{Flow, Record};
+use crate::silent_switches::GivenUp;
 
 const PREFETCHED_RECORDS: usize = 32;
 

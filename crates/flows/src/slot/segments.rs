@@ -4,7 +4,8 @@ use ferry_wire::packet::Protocol;
 
 use super::Slot;
 use crate::clock::Deadline;
-use crate::record::{Record, Way};
+use crate::key::Way;
+use crate::record::Record;
 use crate::table::Place;
 use crate::tcp::{Effect, Segment};
 use crate::timeouts::Waits;

@@ -9,7 +9,7 @@ use ferry_wire::Network;
 use ferry_wire::packet::{Protocol, icmp, ipv4};
 
 use super::Slot;
-use crate::record::Key;
+use crate::key::Key;
 use crate::{Context, Discard, Lookup, Verdict, rewrite};
 
 impl Slot {

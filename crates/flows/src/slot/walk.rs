@@ -9,7 +9,8 @@ use ferry_wire::packet::Protocol;
 use ferry_wire::selector::Selector;
 use ferry_wire::survey::{Cause, Conflict, Ends, FlowState, Purpose, Step, Wanted};
 
-use super::{Slot, would_surprise_successor};
+use super::Slot;
+use super::eighths::would_surprise_successor;
 use crate::aliases::Aliases;
 use crate::pool::Pool;
 use crate::record::Record;
@@ -154,7 +155,8 @@ mod tests {
 
     use super::*;
     use crate::Start;
-    use crate::record::{Flow, Kind, Tuple};
+    use crate::key::{Kind, Tuple};
+    use crate::record::Flow;
 
     /// No packet and no patch can bring this about, so the records are put in by hand.
     #[test]

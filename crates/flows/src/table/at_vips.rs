@@ -6,8 +6,8 @@
 use std::net::SocketAddrV4;
 
 use crate::hash::scale;
+use crate::key::Kind;
 use crate::prefetch;
-use crate::record::Kind;
 
 #[derive(Clone, Debug, Default)]
 pub struct AtVips {

@@ -4,7 +4,7 @@
 //! for it. Such a packet makes it live again.
 
 use super::{FlowTable, Place};
-use crate::context::{Due, Stage};
+use crate::due::{Due, Stage};
 use crate::record::Record;
 
 impl Record {

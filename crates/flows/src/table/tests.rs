@@ -3,7 +3,7 @@ use std::net::SocketAddrV4;
 use siphasher::sip::SipHasher13;
 
 use super::*;
-use crate::record::{Kind, Tuple};
+use crate::key::{Kind, Tuple};
 
 /// Of 64 slots that fill alike from 20,000 flows to 40,000, the most whose indexes or records grow while they gain 500 flows.
 fn most_growing_together(has_moved: bool) -> u32 {

@@ -1,0 +1,81 @@
+//! How a slot forgets its flows, and what each leaves behind.
+
+use ferry_wire::SlotId;
+
+use super::eighths::would_surprise_successor;
+use super::{Slot, backend_streams, backends, clean, early_reuse, free_port};
+use crate::Context;
+use crate::ports::Ports;
+use crate::quarantine::Quarantine;
+use crate::record::Record;
+use crate::table::Place;
+
+impl Slot {
+    /// Forgets flows whose time is up, looking at about `budget` records. Returns whether it finished a
+    /// lap of the slot. This only frees memory and lowers the counts: packets never see a flow that is due.
+    pub fn expire(&mut self, cx: &mut Context, budget: usize) -> bool {
+        let now_ns = self.clock.read_ns(cx.now);
+        self.ports.hold_downs.sweep(now_ns);
+        // Room is the whole worker's, so this slot's idle flows may be what keeps another's new ones out.
+        // A port that waits to be forwarded keeps new flows out too.
+        if cx.is_crowded
+            || cx.silent_switches.is_some() && cx.policy.held_ports().any(|(_, slot)| slot == self.id)
+        {
+            self.give_up(now_ns, cx);
+        }
+        self.quarantine.allow_for_format_8(now_ns, &cx.policy);
+        self.excuse_backends(now_ns, cx);
+        self.lapse(now_ns, cx);
+        self.report_draining_ports(cx);
+        self.seek_unclean_flows(&cx.policy);
+        self.ports.streams.sweep(cx.watermark_ns(now_ns).max(self.given_up.of_all_classes_ns()));
+        self.answered_ns = self.answered_ns.max(cx.watermark_ns(now_ns));
+        let ending = self.ending();
+        self.table.expire(cx.due(now_ns), budget, |record| {
+            backends::reset_if_unanswered(self.id, &record, &self.ports.aliases, cx);
+            end_flow(ending, &mut self.ports, &mut self.quarantine, &record, now_ns, cx)
+        })
+    }
+
+    pub(super) fn ending(&self) -> Ending {
+        Ending { slot: self.id, deaths: self.deaths, lapsed_by_ns: self.table.lapsed_by_ns() }
+    }
+
+    pub(super) fn remove(&mut self, place: Place, now_ns: u64, cx: &mut Context) {
+        end_flow(self.ending(), &mut self.ports, &mut self.quarantine, &self.table.remove(place), now_ns, cx);
+    }
+}
+
+/// What [`end_flow`] must know of a slot whose table is busy.
+#[derive(Clone, Copy)]
+pub(super) struct Ending {
+    slot: SlotId,
+    deaths: u8,
+    lapsed_by_ns: u64,
+}
+
+/// For a flow that ends here, unlike one that a patch says has ended at the source.
+pub(super) fn end_flow(
+    Ending { slot, deaths, lapsed_by_ns }: Ending,
+    ports: &mut Ports,
+    quarantine: &mut Quarantine,
+    record: &Record,
+    now_ns: u64,
+    cx: &mut Context,
+) {
+    if would_surprise_successor(&record.flow, &ports.aliases, slot, deaths, &cx.policy) {
+        quarantine.hold_down_successors_port(record.held_down_until(&cx.policy.waits, cx.age_error));
+    }
+    clean::note_end(ports, slot, deaths, record, cx);
+    if record.flow.kind.is_nat() {
+        early_reuse::note_close(ports, slot, deaths, record, now_ns, cx);
+        ports.hold_down(record, now_ns, cx);
+    } else {
+        backend_streams::note(ports, record, &cx.policy);
+    }
+    if !record.has_lapsed(lapsed_by_ns) {
+        cx.quotas.note_port(slot, &record.flow, -1);
+    }
+    cx.note_port(slot, &record.flow, &ports.aliases, false);
+    free_port(ports, &record.flow, &cx.policy.pool);
+}
