@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use ferry_wire::{SwitchId, Time};
 
+use crate::moderation::{Moderation, next_multiple};
 use crate::timing::Timing;
 
 /// The gap is this many times the queueing delay.
@@ -28,6 +29,8 @@ const CROWDED_SHARE: f32 = 0.25;
 const CROWDED_DELAYS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(34)];
 /// A gap stands for as many of those steps as it has multiples of this, which is more than any delay calls for.
 const CROWDED_GAP: Duration = Duration::from_millis(50);
+/// A link that waited longer than this for every other tick would leave too little of the 50 ms for a move.
+const LONGEST_TWO_TICKS: Duration = Duration::from_millis(20);
 /// Two clocks drift apart by less than one part in this many.
 const DRIFT: u32 = 1000;
 
@@ -58,6 +61,31 @@ pub fn next_flush(
     let latest = flushed_at.as_nanos() + period;
     let due = Time::from_nanos(latest - (latest + offset) % period);
     due..=due
+}
+
+/// Has a busy node of a large tier keep to [its host's tick](crate::moderation) though most of its links have no ring, since those
+/// wait for about a tick in any case. It follows each [`Moderation::measure`]. True if the node keeps to the tick only by this rule.
+pub fn keep_to_tick(moderation: &mut Moderation, now: Time, timing: &Timing) -> bool {
+    let Moderation { host_tick, kept_tick, delay, tick, busy_until, .. } = moderation;
+    let keeps_to_it = timing.is_large && now < *busy_until && *kept_tick < *host_tick;
+    if keeps_to_it {
+        (*kept_tick, *delay, *tick) = (*host_tick, (*delay).max(*host_tick), (*tick).max(*host_tick));
+    }
+    keeps_to_it
+}
+
+/// Stands in for [`next_flush`] on a link with no ring, while its switch keeps to the host's tick. None if it sends in each turn.
+///
+/// Even a datagram that shares its trip through the kernel must be sealed, opened and acknowledged. So such a link sends on every
+/// other tick, if its packets may wait that long. Half of the switches take the even ticks, so that each tick has the same work.
+pub fn every_other_tick(flushed_at: Time, switch: SwitchId, timing: &Timing) -> Option<RangeInclusive<Time>> {
+    let period = timing.tick * 2;
+    (timing.is_large && !period.is_zero() && period <= timing.crowded_linger.min(LONGEST_TWO_TICKS)).then(
+        || {
+            let due = next_multiple(flushed_at, period, timing.tick * u32::from(switch.0 % 2));
+            due..=due
+        },
+    )
 }
 
 #[derive(Clone, Default)]
@@ -202,6 +230,17 @@ mod tests {
         };
         assert!((0..200).all(|switch| moments(switch).len() == 2));
         assert_eq!(BTreeSet::from_iter((0..200).flat_map(moments)).len(), 400);
+    }
+
+    #[test]
+    fn on_a_crowded_host_half_of_the_switches_send_on_each_tick_unless_the_linger_is_set_shorter() {
+        let ms = Duration::from_millis;
+        let due_ms = |(switch, linger)| {
+            let timing = Timing { tick: ms(8), ..large_tier(linger) };
+            let due = every_other_tick(Time::ZERO + ms(17), SwitchId(switch), &timing)?;
+            Some((*due.end() - Time::ZERO).as_millis())
+        };
+        assert_eq!([(0, None), (1, None), (0, Some(ms(8)))].map(due_ms), [Some(32), Some(24), None]);
     }
 
     #[test]
