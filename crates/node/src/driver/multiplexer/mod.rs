@@ -35,21 +35,38 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use socket2::{Domain, Socket, Type};
-use tracing::warn;
+use tracing::{info, warn};
 
 pub(super) use self::client::Client;
 pub(super) use self::format::parts;
 use self::group::{Group, MOST_MEMBERS, Member};
 use super::rings::check_user;
 use crate::BadInput;
-use crate::sys::{Udp, shared};
+use crate::sys::{self, Udp, shared};
 
 const BACKLOG: i32 = 1024;
 /// A switch that has connected, and stands still, keeps the others waiting for no longer than this.
 const JOIN_TIMEOUT: Duration = Duration::from_millis(50);
 
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// What this host's switches give as --scheduler
+    #[arg(long, env = "FERRY_SCHEDULER", default_value = "default")]
+    pub name: String,
+}
+
+/// Runs until the process is ended. That is not the scheduler's, whose control group gets a core only when no node wants it.
+pub fn run(Options { name }: &Options) -> Result<()> {
+    start(name)?;
+    info!(name, "multiplexing");
+    loop {
+        thread::park();
+    }
+}
+
 /// Serves the switches that have the scheduler of this name, on threads that last as long as the process.
-pub fn start_multiplexer(name: &str) -> Result<()> {
+pub fn start(name: &str) -> Result<()> {
+    sys::descriptors::raise_limit();
     let listener =
         listen(name).with_context(|| format!("--name: is `{name}` running already?")).map_err(BadInput)?;
     let mut groups = Groups { scheduler: name.into(), groups: Vec::new() };

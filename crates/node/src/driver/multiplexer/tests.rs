@@ -11,7 +11,7 @@ use super::format::Stream;
 use super::*;
 use crate::driver::Sockets;
 use crate::keys::FabricSecrets;
-use crate::sys::{self, Inbox};
+use crate::sys::Inbox;
 
 const LOOPBACK: IpAddr = IpAddr::V4(std::net::Ipv4Addr::LOCALHOST);
 const ROOM: usize = 1472;
