@@ -63,6 +63,8 @@ pub struct Discovery {
     last_sent: (Time, u16),
     run_at: Time,
     period: Duration,
+    /// What the first wait is shorter by.
+    head_start: Duration,
     /// Between the rounds of a search. It grows with the number of switches, which may all be searching at once.
     pub gap: Duration,
     sent_at: Time,
@@ -91,10 +93,16 @@ impl Discovery {
             run_at: Time::ZERO,
             gap: Duration::ZERO,
             period: CHECK_EVERY + CHECK_EVERY / 1024 * stagger.into(),
+            head_start: Duration::ZERO,
             sent_at: now,
             soonest: now + RECHECK_AFTER,
             due: now,
         }
+    }
+
+    /// The thousands of paths of a large tier begin together. This spreads their checks over the whole period.
+    pub fn spread_out(&mut self, stagger: u8) {
+        self.head_start = CHECK_EVERY / 256 * stagger.reverse_bits().into();
     }
 
     pub fn configure(&mut self, now: Time, ceiling: u16) {
@@ -181,7 +189,7 @@ impl Discovery {
         if let Some(answered) = self.answered.take() {
             self.conclude(answered.max(self.vouched(now).unwrap_or(0)));
             if self.mtu == self.found && self.losses == 0 {
-                self.due = now + self.period;
+                self.due = now + (self.period - std::mem::take(&mut self.head_start));
                 return;
             }
             if self.losses > 0 {
@@ -257,6 +265,23 @@ mod tests {
             assert_eq!((path.mtu, path.found, path.is_narrow()), (mtu, mtu, mtu < 8900));
             assert_eq!(search(path, |probe| probe <= mtu), 1, "a path that is as it was takes one round");
         }
+    }
+
+    #[test]
+    fn the_checks_of_a_large_tiers_paths_fall_in_every_second() {
+        let mut checks = [0; 24];
+        for stagger in 0..=u8::MAX {
+            let path = &mut Discovery::new(Time::ZERO, 8900, stagger);
+            path.spread_out(stagger);
+            for _ in 0..4 {
+                search(path, |_| true);
+                checks
+                    .get_mut((path.due - Time::ZERO).as_secs() as usize)
+                    .into_iter()
+                    .for_each(|it| *it += 1);
+            }
+        }
+        assert!(checks.iter().all(|&count| (1..=40).contains(&count)), "{checks:?}");
     }
 
     #[test]

@@ -84,16 +84,19 @@ impl Fabric {
         (owner, address): (Owner, SocketAddr),
         table: &RoutingTable,
     ) {
-        let new = || Path {
-            to: (owner.into(), address),
-            discovery: Discovery::new(now, table.config.mtu, stagger(me, owner)),
-            announced: None,
+        let timing = Timing::new(table);
+        let new = || {
+            let mut discovery = Discovery::new(now, table.config.mtu, stagger(me, owner));
+            if timing.is_large {
+                discovery.spread_out(stagger(me, owner));
+            }
+            Path { to: (owner.into(), address), discovery, announced: None }
         };
         let path = self.paths.entry(owner.worker).or_insert_with(new);
         if path.to.0.incarnation < owner.incarnation {
             *path = new();
         }
-        let round_gap = Timing::new(table).ack_delay;
+        let round_gap = timing.ack_delay;
         path.discovery.gap = round_gap + round_gap / 256 * stagger(me, owner).into();
         self.due = self.due.min(path.discovery.due);
     }
