@@ -18,6 +18,8 @@ use crate::coordinator::state::ClusterState;
 /// How many accounts the page shows.
 const SHOWN: usize = 10;
 const LOG_EVERY: Duration = Duration::from_millis(500);
+/// The leader has one write out at a time, so a grant or a flip could wait behind one that has only counts.
+const PUT_OFF_BY_OPERATIONS: Duration = Duration::from_secs(4);
 /// Each account in a record puts off the next by this much.
 const GAP_PER_ACCOUNT: Duration = Duration::from_micros(500);
 /// For each account.
@@ -59,7 +61,9 @@ impl TrafficLog {
 
     /// A worker that leaves in this write will not repeat its last report, so that goes with it.
     pub fn decide(&mut self, now: Time, cluster: &ClusterState, records: &mut Vec<Record>) {
-        let is_due = now >= self.log_at || records.iter().any(|record| matches!(record, Record::Left { .. }));
+        let put_off = if cluster.running().is_some() { PUT_OFF_BY_OPERATIONS } else { Duration::ZERO };
+        let is_due = now >= self.log_at + put_off
+            || records.iter().any(|record| matches!(record, Record::Left { .. }));
         if !is_due || self.reported.is_empty() {
             return;
         }
