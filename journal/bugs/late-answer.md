@@ -23,6 +23,9 @@ If that next hop has only just died or fallen mute, the destination then holds i
 Two longer waits before the hold were tried: 450 ms for all of the offer's answers, and as long for one answer from each next hop (3c052550). Each ended the marked race's delay of 632 ms,
 and each failed `switches_that_keep_stalling_do_not_put_off_an_overloaded_workers_final_copies`. A source would have to know whether the switch that its answer comes through is stalled at that moment.
 
+The race `a_next_hop_that_rations_its_echoes_delays_no_packet_by_over_50_ms` passes by luck. If another worker's ping takes one second's only echo, the source takes the next hop for silent and waits for it no longer.
+If the source gets every echo, it gives up after 8 s and packets wait for 530 ms. Moving the log's writes by a few milliseconds decided which, at c375add7.
+
 ## How it showed
 In a review of the fix of [unanswered-release](unanswered-release.md), in the simulator. A next hop was near and forwarded everything, but answered one echo a second, or had just stopped answering.
 A move delayed its packets by about 530 ms. Before that fix it was 30 ms, and they kept their order all the same.

@@ -105,3 +105,8 @@ Seeds 53 and 54 never began, since our script started some hosts on the wrong ru
 5 ms on average, and up to 10, for which the traffic gathers its own bundles.
 
 A longer `linger` saved the switches a third of their datagrams, and perhaps some time to settle. It did not clearly shorten pauses, though the hosts lost two or three times as much time in two of its three runs. The default stays.
+
+## The runs at 53ae5e08
+
+**The question.** Does the large tier now keep order over a real network at 25 Mpps, settle within 5 s, and come through a host's loss of power in mid-rescale? One machine cannot say, since its paths neither stall nor differ.
+Destinations now keep packets back for a next hop that has not answered, which should end the reorderings above. The tier needs about as many hosts as before, since each carries only some 30,000 datagrams a second.
