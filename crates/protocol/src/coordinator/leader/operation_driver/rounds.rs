@@ -16,12 +16,14 @@ use crate::coordinator::plan::MOVE_SLOTS;
 use crate::coordinator::state::ClusterState;
 use crate::timing::Timing;
 
+/// Each move costs every switch the same, whatever its size, so those of a round are large.
+pub const MOVE_FLOWS: u64 = 64_000;
 /// Longer than a pre-copy takes as a rule, so that a move is granted in the round after its plan.
-const SHORTEST_ROUND: Duration = Duration::from_millis(50);
+const SHORTEST_ROUND: Duration = Duration::from_millis(64);
 /// A move may be slow for reasons of its own, and the others must go on.
 const LONGEST_ROUND: Duration = Duration::from_millis(200);
 /// A plan is spread over no more rounds than this, however large the tier is.
-const MOST_ROUNDS: usize = 40;
+const MOST_ROUNDS: usize = 36;
 /// A plan that has no more slots than this has no rounds.
 const LEAST_SLOTS: usize = 2 * MOVE_SLOTS;
 
