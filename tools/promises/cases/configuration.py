@@ -90,7 +90,8 @@ def vip_in_pool():
         for change in "retire-vip 198.51.100.9:8080", "add-public 198.51.100.9", "retire-public 203.0.113.1":
             t.must("config " + change)
         t.must("scale 3")
-        ports = list(t.ask(range(1, 90000)).values())
+        # UDP to one server gets five eighths of the ports, so TCP takes the rest.
+        ports = [*t.ask(range(1, 90000)).values(), *t.syn(range(1, 50000)).values()]
         expect(
             len(ports) == len(set(ports)) == 63999 and retired not in ports, f"{len(set(ports))} ports are handed out"
         )

@@ -182,14 +182,16 @@ def restore() -> None:
         crowd.expect_none("connections refused", late, [(confirmed - 1, served + 4)])
 
 
-@case("medley:scheduler", "B1 B6 B8 B9", 40)
-def scheduler() -> None:
+@case("medley:scheduler", "B1 B6 B8 B9", 40, env={}, switches=3)
+@case("medley:multiplexer", "B1 B6 B8 B9", 50, env=BY_UDP, switches=26)
+def scheduler(env: dict[str, str], switches: int) -> None:
     """The nodes share their cores through `ferry scheduler`, which is frozen, killed and started again."""
-    t = tier(NAT_LOG | {"FERRY_SCHEDULER": "medley"})
+    t = tier(NAT_LOG | env | {"FERRY_SCHEDULER": "medley"}, settings=f"switches = {switches}")
     words = [t.program, "scheduler", "--name", "medley", "--cores", ",".join(map(str, os.sched_getaffinity(0)))]
     process = t.spawn(words)
     with t:
         with Crowd(t, plain_kinds(t) + folded_kinds(t), rate=400, seed=SEED) as crowd, t.rescaling((4, 1, 3, 2)):
+            crowd.switches = list(range(switches))
             for _ in range(2):
                 sleep(3)
                 require(process.poll() is None, "the scheduler has exited")
@@ -201,6 +203,10 @@ def scheduler() -> None:
                 del t.pids["scheduler"]
                 sleep(2)
                 process = t.spawn(words)
+        shared = t.metric("switch", 'ferry_switch_datagrams_sent_total.*"multiplexer"')
+        taken_back = t.metric("switch", 'ferry_switch_datagrams_sent_total.*"taken_back"')
+        note(f"{shared} datagrams went to the multiplexer, and {taken_back} were taken back")
+        require(taken_back or not env, "the multiplexer was not in use when it stopped")
         require("scheduler" in t.output("instance-0").read_text(), "no instance joined the scheduler")
         judge(t, crowd, [], [], [])
 
