@@ -1,27 +1,45 @@
 """Tenants, folded tenants, VIPs and the NAT log all at once, through moves, faults and an upgrade."""
 
+import collections
 import dataclasses
+import itertools
 import math
 import os
 import random
 import re
 import shutil
+import socket
 from time import sleep
 from time import time as now
 
 from rig.bundles import BundledTier
 from rig.crowd import Crowd, Kind
 from rig.faults import cut_from_coordinators, cut_from_switches, frozen
-from rig.packets import BACKENDS, OUTSIDE, PUBLIC, SERVER, TCP, TENANTS, UDP, VIP
+from rig.hosts import own_process, socket_drops, udp_socket
+from rig.packets import (
+    BACKENDS,
+    OUTSIDE,
+    PUBLIC,
+    SERVER,
+    TCP,
+    TENANTS,
+    UDP,
+    VIP,
+    bundle,
+    udp,
+)
 from rig.tier import (
     BY_UDP,
     COORDINATORS,
+    EDGE_PORT,
     HOP_PORT,
     LOGS,
+    ROUTES,
     SWITCHES,
     Tier,
     compiled,
     eventually,
+    route,
 )
 from rig.verdicts import case, expect, note, require
 
@@ -360,3 +378,90 @@ def streams(deaths: int, is_old: bool) -> None:
         require(waits, "no client was let in after a refusal")
         note(f"{len(waits)} refused clients were let in, after {[round(waits[len(waits) * n // 10], 1) for n in range(10)]} s")
         judge(t, crowd, lossy, [(first, math.inf)], [(0, math.inf)])
+
+
+def carried(crowd: Crowd) -> collections.Counter[tuple[str, str, str]]:
+    """What came out, as `ferry traffic` should count it."""
+    tenants, counts = {TENANTS: "default", 11: "shared", 12: "folded"}, collections.Counter[tuple[str, str, str]]()
+    for flow in crowd.flows:
+        kind, is_balanced = flow.kind, flow.kind.vni == OUTSIDE
+        vip = is_balanced and f"{kind.target[0]}:{kind.target[1]}/{'tcp' if flow.proto == TCP else 'udp'}"
+        for account in filter(None, [tenants.get(kind.exit if is_balanced else kind.vni), vip]):
+            for sent in flow.sent:
+                way = "outbound" if sent.is_answer == is_balanced else "inbound"
+                counts.update({(account, way, "packets"): bool(sent.came), (account, way, "bytes"): sent.bytes})
+    return counts
+
+
+def counted(t: Tier) -> collections.Counter[tuple[str, str, str]]:
+    counts = collections.Counter[tuple[str, str, str]]()
+    for it in t.json("traffic --patience 30s")["accounts"]:
+        for way in "inbound", "outbound":
+            name = it["tenant"] or f"{it['vip']}/{it['protocol']}"
+            counts.update({(name, way, unit): count for unit, count in it["counts"][way].items()})
+    return counts
+
+
+@case("medley:accounts", "B6 B8", 45)
+def accounts() -> None:
+    """Every node restarts in turn amid rescales. The totals never fall and end exact, and traces are right and harmless."""
+
+    def trace(_: int) -> bool | None:
+        """Whether the trace of an open flow gives its mapping."""
+        flow = next((it for it in reversed(crowd.flows) if it.ways and it.ends > now() + 8), None)
+        if not flow:
+            return None
+        tenant = f"--tenant {flow.kind.name}" if flow.kind.public else ""
+        ends = " ".join(f"{host}:{port}" for host, port in (flow.client, flow.kind.target))
+        code, said = t.ferry(f"trace {tenant} --protocol {'tcp' if flow.proto == TCP else 'udp'} {ends}", limit=5)
+        wanted = "from {}:{} to {}:{}, by its open flow".format(*flow.ways[0][0][1], *flow.ways[0][0][2])
+        if wanted not in said:
+            say(crowd, f"{code} {said}")
+        return None if code in (3, None) else wanted in said
+
+    with tier(NAT_LOG) as t:
+        crowd = Crowd(t, plain_kinds(t) + folded_kinds(t), seed=SEED)
+        with crowd, t.rescaling((3, 1, 2)), t.meanwhile(trace, 0.1) as traces, t.meanwhile(lambda _: counted(t), 0.3) as totals:
+            for name in random.Random(SEED).sample([*INSTANCES, *COORDINATORS, *SWITCHES], 10):
+                if name in COORDINATORS:
+                    t.kill(name)
+                    t.start(name)
+                    sleep(2)
+                else:
+                    restart(t, crowd, name)
+        judge(t, crowd, [], [], [])
+        falls = [earlier - later for earlier, later in itertools.pairwise(totals) if earlier - later]
+        expect(not falls, f"in {len(totals)} readings, totals fell: {falls[:2]}")
+        seen, said = carried(crowd), counted(t)
+        expect(seen == said, f"of {seen.total()}, not counted: {dict(seen - said)}; counted too often: {dict(said - seen)}")
+        require(traces.count(True) > 20, "too few traces were answered")
+        expect(False not in traces, f"{traces.count(False)} of {len(traces)} traces are wrong, {traces.count(None)} unanswered")
+
+
+@case("medley:flood", "B6 B8 B9 D40", 40, cores=3, env={})
+@case("medley:flood-by-udp", "B6 B8 B9 D40", 40, cores=3, env=BY_UDP)
+def flood(env: dict[str, str]) -> None:
+    """Amid rescales, a flood at another port of the VIP's address comes and goes. It costs packets only by shedding."""
+    core, *others = sorted(os.sched_getaffinity(0))
+    sources = [(f"11.0.{n >> 8}.{n & 255}", 9) for n in range(1200)]
+    load = [bundle(OUTSIDE, [udp(source, (VIP[0], 9)) for source in sources[n::20]]) for n in range(20)]
+
+    def offer(edge: socket.socket) -> None:
+        for _ in range(8):
+            end = now() + 2
+            while now() < end:
+                for n, datagram in enumerate(load):
+                    edge.sendto(datagram, t.edge(n % 2))
+                sleep(0.0003)
+            sleep(0.7)
+
+    routes = ROUTES + route("backends", "172.31.0.0/16", 4790)
+    with Tier("slots = 1024", routes=routes, instances=2, spares=1, env=env) as t, udp_socket((t.host, 4790)):
+        t.must(f"vip add {VIP[0]}:9 172.31.0.1:9")
+        t.pin(lambda name: [core] if name.startswith("instance") else others)
+        with Crowd(t, plain_kinds(t) + folded_kinds(t), seed=SEED) as crowd, t.rescaling((3, 1, 2), 0.5), own_process(offer):
+            pass
+        shed, unread = t.metric("switch", "ferry_switch_shed_total"), socket_drops(EDGE_PORT, EDGE_PORT + 1)
+        require(shed, "no worker was overloaded")
+        note(f"{shed} packets were shed, and {unread} datagrams met a switch's full socket")
+        judge(t, crowd, [(0, math.inf)], [], [])

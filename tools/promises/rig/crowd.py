@@ -44,6 +44,7 @@ class Sent:
     is_answer: bool
     is_replay: bool = False
     came: float | None = None
+    bytes: int = 0  # as it came out
     refused: bool = False
 
 
@@ -60,9 +61,7 @@ class Flow:
     ways: list[tuple[Way, float, float]] = dataclasses.field(default_factory=list)  # with when each was first and last seen
     told: list[float] = dataclasses.field(default_factory=list)
     newest: dict[tuple[bool, int], int] = dataclasses.field(default_factory=dict)
-    owner: int = 0  # the port by which a worker last sent for it
     is_open: bool = False
-    data: int = 0
 
 
 def filled(tag: bytes) -> bytes:
@@ -127,7 +126,7 @@ class Crowd:
         if flow.proto == UDP:
             packet = udp(src, dst, filled(tag))
         else:
-            ours = flow.first_number + (flags != SYN) + (flow.data if flags != SYN else 0)
+            ours = flow.first_number + (flags != SYN)
             theirs = (flow.first_number * 7 + 1) + (flags != SYN | ACK)
             if flags & FIN and is_answer:
                 ours += 1
@@ -196,7 +195,7 @@ class Crowd:
             return self.blame("doubled", flow, seen)
         if index < flow.newest.get((sent.is_answer, sent.switch), -1):
             self.blame("reordered", flow, seen)
-        sent.came, flow.newest[sent.is_answer, sent.switch], flow.owner = seen.at, index, seen.via[1]
+        sent.came, sent.bytes, flow.newest[sent.is_answer, sent.switch] = seen.at, len(seen.ip), index
         if not sent.is_answer:
             return self.serve(flow, seen, way)
         if way != (flow.kind.vni, flow.kind.target, flow.client):
