@@ -24,7 +24,7 @@ case_tier_crash_wireguard() {
     sleep 2; on internet wg show wgs endpoints > before
     kill -KILL "$(pid_of instance 0)"
     wait "${pings[@]}" || true; date +%s.%N > end; on internet wg show wgs endpoints > after
-    say "ports changed: $(diff before after | grep -c '^>')"
+    say "ports changed: $(diff <(sort before) <(sort after) | grep -c '^>')"
     gaps=$(for i in $(seq $n); do { grep 'bytes from' ping$i | tr -d '[]'; cat end; } | awk '{ if (l && $1 - l > g) g = $1 - l; l = $1 } END { printf "%.1f\n", g }'; done | sort -n | xargs)
     say "gaps $gaps"; awk '{ exit $NF > 12.2 }' <<< "$gaps"
 }
