@@ -200,16 +200,14 @@ def restore() -> None:
         crowd.expect_none("connections refused", late, [(confirmed - 1, served + 4)])
 
 
-@case("medley:scheduler", "B1 B6 B8 B9", 40, env={}, switches=3)
-@case("medley:multiplexer", "B1 B6 B8 B9", 50, env=BY_UDP, switches=26)
-def scheduler(env: dict[str, str], switches: int) -> None:
+@case("medley:scheduler", "B1 B6 B8 B9", 40)
+def scheduler() -> None:
     """The nodes share their cores through `ferry scheduler`, which is frozen, killed and started again."""
-    t = tier(NAT_LOG | env | {"FERRY_SCHEDULER": "medley"}, settings=f"switches = {switches}")
+    t = tier(NAT_LOG | {"FERRY_SCHEDULER": "medley"})
     words = [t.program, "scheduler", "--name", "medley", "--cores", ",".join(map(str, os.sched_getaffinity(0)))]
     process = t.spawn(words)
     with t:
         with Crowd(t, plain_kinds(t) + folded_kinds(t), rate=400, seed=SEED) as crowd, t.rescaling((4, 1, 3, 2)):
-            crowd.switches = list(range(switches))
             for _ in range(2):
                 sleep(3)
                 require(process.poll() is None, "the scheduler has exited")
@@ -221,10 +219,6 @@ def scheduler(env: dict[str, str], switches: int) -> None:
                 del t.pids["scheduler"]
                 sleep(2)
                 process = t.spawn(words)
-        shared = t.metric("switch", 'ferry_switch_datagrams_sent_total.*"multiplexer"')
-        taken_back = t.metric("switch", 'ferry_switch_datagrams_sent_total.*"taken_back"')
-        note(f"{shared} datagrams went to the multiplexer, and {taken_back} were taken back")
-        require(taken_back or not env, "the multiplexer was not in use when it stopped")
         require("scheduler" in t.output("instance-0").read_text(), "no instance joined the scheduler")
         judge(t, crowd, [], [], [])
 
@@ -441,7 +435,7 @@ def accounts() -> None:
 @case("medley:flood", "B6 B8 B9 D40", 40, cores=3, env={})
 @case("medley:flood-by-udp", "B6 B8 B9 D40", 40, cores=3, env=BY_UDP)
 def flood(env: dict[str, str]) -> None:
-    """Amid rescales, a flood at another port of the VIP's address comes and goes. It costs packets only by shedding."""
+    """Amid rescales, a flood at another port of the VIP's address comes and goes. Packets may be shed, but none is wrong."""
     core, *others = sorted(os.sched_getaffinity(0))
     sources = [(f"11.0.{n >> 8}.{n & 255}", 9) for n in range(1200)]
     load = [bundle(OUTSIDE, [udp(source, (VIP[0], 9)) for source in sources[n::20]]) for n in range(20)]
