@@ -91,6 +91,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forwarded-hold-down](bugs/forwarded-hold-down.md): a new port forward ignored its port's hold-downs
 - [gone-stream-after-death](bugs/gone-stream-after-death.md): After a failover, a removed backend's UDP stream reaches its former client from the pool
 - [hairpin-renumbered](bugs/hairpin-renumbered.md): a backend was shown a public port that another tenant's flow had
+- [health-after-cut](bugs/health-after-cut.md) (**open**): healthy backends are sometimes still marked down after an outage
 - [health-forgotten](bugs/health-forgotten.md): a change of protocol put a failing backend back to use
 - [kill-default-forward](bugs/kill-default-forward.md): `--tenant default` misses connections through that tenant's forwards
 - [kill-default-tenant](bugs/kill-default-tenant.md): `ferry flow kill --tenant default` ends the backends' own connections
