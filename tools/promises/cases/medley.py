@@ -379,11 +379,11 @@ def carried(crowd: Crowd) -> collections.Counter[tuple[str, str, str]]:
     tenants, counts = {TENANTS: "default", 11: "shared", 12: "folded"}, collections.Counter[tuple[str, str, str]]()
     for flow in crowd.flows:
         kind, is_balanced = flow.kind, flow.kind.vni == OUTSIDE
-        vip = is_balanced and f"{kind.target[0]}:{kind.target[1]}/{'tcp' if flow.proto == TCP else 'udp'}"
+        vip = f"{kind.target[0]}:{kind.target[1]}/{'tcp' if flow.proto == TCP else 'udp'}" if is_balanced else None
         for account in filter(None, [tenants.get(kind.exit if is_balanced else kind.vni), vip]):
             for sent in flow.sent:
                 way = "outbound" if sent.is_answer == is_balanced else "inbound"
-                counts.update({(account, way, "packets"): bool(sent.came), (account, way, "bytes"): sent.bytes})
+                counts.update({(account, way, "packets"): int(bool(sent.came)), (account, way, "bytes"): sent.bytes})
     return counts
 
 
