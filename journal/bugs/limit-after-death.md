@@ -19,7 +19,11 @@ Each slot enforced its own part of `max_flows`. The surviving slots were still n
 
 ## Fix
 None yet. A worker that had inherited slots pooled their parts of the limit, which passed the test below. That was taken out again: once pooled slots move apart, the emptier ones
-fill up and the VIP exceeds its limit, which N28 rules out. Nor did it help where a spare was the successor. A count for the whole tier, as tenants' quotas have, could mend both.
+fill up and the VIP exceeds its limit, which N28 rules out. Nor did it help where a spare was the successor. A count for the whole tier, as tenants' quotas have, lags by seconds, so it would exceed the limit too.
+
+A fix that keeps the limit needs the log. If a part *f* of the slots dies, the failover can cut their parts of the limit to *f* times the usual, since they start empty, and raise the others' by *f*.
+That adds up to the limit, and is just where the clients return. But the loan must be paid back as flows end, or the inherited slots refuse early in their turn. Only the leader can know when the others have shrunk,
+so that takes reports, a record and a field of the table. It has not been built.
 
 ## Tests
 - `after_a_death_a_vip_takes_back_its_clients` in `crates/protocol/tests/rules/floods.rs`, expected to fail

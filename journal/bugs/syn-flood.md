@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B1"]
-harm = "security"
-summary = "A drain may not finish while a flood of new flows overloads the instance."
-when = "A VIP is flooded with new flows at over twice what a worker carries, and that worker is drained."
-effect = "On a crowded machine, four such drains of ten were not over when the test gave up, after 50 or 130 s."
-remedy = "Limit the flood upstream, or give the VIP a small `max_flows`."
+status = "mended"
 +++
 
 # syn-flood: 75,000 forged packets a second at one VIP stopped every new connection of the tier
@@ -14,11 +7,10 @@ remedy = "Limit the flood upstream, or give the VIP a small `max_flows`."
 The flood no longer fills the tables, which took two steps. The last is [the default share](../decisions/floods.md): a VIP with no `max_flows` may hold half of the free room, and the autoscaler counts it three times.
 The rest of this page is about the first, after which a flood could still hold 94% of every table and block a drain.
 
-## What is left
+## The drain
 
-The drain is now admitted, but it has not been shown to finish. One worker was offered up to four times its capacity in SYNs, UDP or whole handshakes, and was drained meanwhile.
-Floods from one source held few flows, and those drains took 2 to 6 s. The others took 34 to 46 s, or were not over when the test gave up. The machine was crowded, and the destination shared its cores with the switches, so the cause is not known.
-No quick test shows it. To see it, send such a flood to a local tier of one serving instance, and run `ferry drain`.
+With the default share, drains under a flood still took 34 s or more, or were rolled back. The flood [filled both ends again after every move](../decisions/floods.md#the-room-during-a-drain).
+A worker with few slots now offers less room, and `tools/promises/run 'flooded-vip:*'` drains a worker that is offered twice its capacity.
 
 ## How it showed
 
@@ -68,6 +60,7 @@ Each new flow at a VIP costs two steps in a small map, which was not timed.
 - `a_backend_whose_port_is_closed_is_spared_a_flood_for_a_second_and_keeps_its_flows` in `crates/flows/tests/slot/shares.rs`
 - `a_flood_of_udp_that_the_backend_answers_keeps_no_connection_out` in `crates/protocol/tests/rules/floods.rs`
 - `a_flood_of_whole_handshakes_keeps_out_only_that_vips_tcp` in `crates/protocol/tests/rules/floods.rs`
+- `a_flood_does_not_fill_a_workers_room_again_as_its_slots_leave` in `crates/protocol/tests/rules/floods.rs`
 - `it_leaves_room_for_a_drain_too` in `crates/protocol/tests/rules/floods.rs`
 
 `a_crowded_worker_takes_udp_at_a_vip_for_as_long_as_its_backends_answer` now says that 8% of the room is free, where it said that the worker is crowded.

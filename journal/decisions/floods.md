@@ -17,3 +17,43 @@ At the default settings, a flood at one VIP could hold 94% of every flow table a
 - **TCP and UDP have a share each.** Every VIP takes UDP unless it is told not to, so with one share a flood of UDP would shut out a web server's TCP.
 - **No share is under an eighth.** Without that, four VIPs that together have half of all flows would be refused once the tables are 80% full. The price is that eight flooded VIPs reach the reserve, where they would have held 80%.
 - **It is a share of `max_flows_per_instance`,** and not of what the worker's slots can hold. More instances add no slots, so the autoscaler could not help a service that met such a share.
+
+### The room during a drain
+The share was of the worker's whole room, however few slots it had. So under a flood both ends of a drain filled up again after every move. No test saw that, because none flooded while slots moved.
+On a real tier 2.7 million flows became 9.4 million. The destination refused other tenants, and the drain was rolled back after 53 s. That was the unknown cause of [syn-flood](../bugs/syn-flood.md).
+
+| option | result |
+| --- | --- |
+| While slots move, and for 10 s after, no slot gets more room than it had on the worker with the most | The flood stayed at 2.7 million flows, and drains took 5 to 8 s. But a worker cannot tell a drain from a growth: an honest service that was growing fast had 72 of 400 flows refused while the autoscaler added instances. |
+| The table tells how many workers are wanted | It would be exact. It needs a new field and a record, and was not built. |
+| **A worker with fewer slots than the average has that much less room** | It needs no timer, and a growth gives room at once. While one instance replaces another, both count, so a flood can end with two thirds of the new one. It gets no more by a second drain. |
+
+## The ports
+Flows that only their server keeps alive [may be a forger's](../bugs/forged-strays.md). They now have a VIP's share, of the ports and of the room, and beyond it their servers get no new UDP.
+A flow counts only once its client has been silent for a timeout, so those opened in the last two come on top. The cost falls on a server that really streams to silent clients: it gets a third of a slot's ports, where it got 47%.
+
+## The wait
+Packets from outside counted by their target only if their source was rare. So beside a flood from 50 to 500 sources, a tenant with a tenth of the queue was shed first. They now count by their target whatever their sources.
+But a tenant that is shed last still waited 150 ms at each crossing: 120 in the switch, and 30 at the worker. A request crosses four times, and took 352 ms at the median on real processes.
+
+No deadline can mend that, since nothing may be shed before 50 ms. Others must pass the flood. A worker takes each slot's packets in the order of their numbers, so they can pass only in the switch, and the worker's queue must be kept short.
+The floor is then four times that queue. A tenth of the window is 3 ms, which makes 12 ms, and the measured median is 14.
+
+| attempt | result, in the simulator unless it says otherwise |
+| --- | --- |
+| Any party with half of a busy link's packets is a flood | It held back honest traffic while the worker was behind for a move: 93 and 110 ms, where 50 are allowed. |
+| A flood begins only once the worker says that it is behind | The worker's queue is 25 to 50 ms long by then. Large tiers still wait, even for an overload, so that their calm links pay nothing. |
+| Three quarters of 32 packets decide | A party with half of the packets wins that once in 300 counts. One link then held back alone, lost its part of the worker, and shed open flows' packets where SYNs would have done. The vote is now a sequential test. |
+| The rate is compared with the latest window | Windows swing between a sixth and two thirds while a worker is behind. An honest VIP at 91% load was held back for 73 ms. It now goes by the mean of 100 ms. |
+| A flood's deadline is longer by what it saves at the worker | Other links may keep that queue long all the same. A step to twenty times capacity through 200 switches took 244 ms, against 187. |
+| Within its own queue a flood has the deadline of equal senders | A moved packet took 159 ms, where 155 are allowed. It now has that of the heaviest, which also shortens the queue. |
+| No queue for a flood of under 1.5 times the link's rate | Tenants waited over 300 ms for as long as it lasted. It now gets one once packets are shed, by a surer vote. |
+| 15% of the window, and half of the rest whenever the worker idles | On real processes each idle moment cost 60 ms requests for a quarter of a second. A tenth that doubles costs under 30. |
+
+**A wrong guess** was that the worker idled because the switches lacked cores. With a core each they still stood still for 5 to 15 ms at a time. To sample its senders, a switch walked the whole queue: 250,000 packets that had left the cache, 50 times a second.
+That was a quarter of its time. The senders now lie in an array of their own, and the sample reads 4,096 of them.
+
+### What still stands in the way
+- A link has one flood. Two at once, or one that is spread over several addresses, are shed first but are waited behind. So is one with under three quarters of the packets.
+- With 20 switches or more, the simulator's first requests take 66 to 160 ms.
+- [Some requests take over 50 ms](../bugs/flood-delays.md), above all while the flooded slots move.

@@ -101,7 +101,7 @@ def flooded_vip(kind: str, sources: int, env: dict[str, str]) -> None:
             took = requests.times(*times)
             slow = sum(it >= LONGEST_S for it in took)
             figures = f"{1e3 * statistics.median(took):.1f} ms at the median and {1e3 * max(took):.1f} at most"
-            expect(not slow, f"{phase}, {len(took)} requests took {figures}; {slow} took 50 ms or more", "D39")
+            expect(not slow, f"{phase}, {len(took)} requests took {figures}; {slow} took 50 ms or more", "D28")
         asked, answered, kept = len(requests.began), len(requests.answered), requests.count_open()
         expect(asked == answered == kept, f"of {asked} requests {answered} were answered, and {kept} are still open")
         expect(code == 0, f"after {drain_ended - drain_began:.1f} s the drain says: {said[-100:]}", "B1")

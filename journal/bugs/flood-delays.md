@@ -1,0 +1,26 @@
++++
+status = "open"
+severity = "low"
+breaks = ["D28"]
+harm = "delay"
+summary = "Beside a flood at one VIP, some requests of other tenants take over 50 ms."
+when = "A VIP is flooded at twice what its worker carries, and its slots move, or a switch or the worker stalls."
+effect = "Other tenants lose nothing, but some requests take 50 to 100 ms, where most take 14. If the flood also fills the switches' cores, they can take half a second."
+remedy = "Limit the flood upstream."
+mechanism = "Overload and floods"
++++
+
+# flood-delays: beside a flood at one VIP, some requests of other tenants take over 50 ms
+
+## How it showed
+`tools/promises/run 'flooded-vip:*'` allows a request of four packets 50 ms. [The decision](../decisions/floods.md#on-real-processes) has the figures.
+
+## Cause
+A flood may use a tenth of its link's window, and that doubles whenever the worker runs out of packets. A stall of a switch, a move's hold and a destination that has few slots yet all leave the worker idle for a moment.
+The larger part then lasts for some tenths of a second, and other packets wait behind it at the worker. A trace of the switches showed that. Each move also has every switch copy the flood's queue, which takes a few milliseconds.
+
+## Fix
+None yet. The worker knows how long its queue is, and could say so with each acknowledgement. The switches would then not have to guess.
+
+## Tests
+Only those cases show it.
