@@ -5,7 +5,7 @@ breaks = ["D28"]
 harm = "delay"
 summary = "Beside a flood at one VIP, some requests of other tenants take over 50 ms."
 when = "A VIP is flooded at twice what its worker carries, and its slots move, or a switch or the worker stalls."
-effect = "Other tenants lose nothing, but some requests take 50 to 100 ms, where most take 14. If the flood also fills the switches' cores, they can take half a second."
+effect = "Other tenants lose nothing, but one request in fourteen takes 50 to 150 ms during a drain, where most take 14 otherwise. If the flood also fills the switches' cores, some can take half a second."
 remedy = "Limit the flood upstream."
 mechanism = "Overload and floods"
 +++

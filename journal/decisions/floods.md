@@ -53,6 +53,31 @@ The floor is then four times that queue. A tenth of the window is 3 ms, which ma
 **A wrong guess** was that the worker idled because the switches lacked cores. With a core each they still stood still for 5 to 15 ms at a time. To sample its senders, a switch walked the whole queue: 250,000 packets that had left the cache, 50 times a second.
 That was a quarter of its time. The senders now lie in an array of their own, and the sample reads 4,096 of them.
 
+### On real processes
+These are from `tools/promises/run 'flooded-vip:*'` at 53ae5e08, one run each, with no profile and the default settings. The machine was an EPYC of family 26 that ran nothing else but these checks, and up to 1% of its time was stolen.
+One worker is flooded for 8 s, and then drained under the same flood. A named tenant makes 200 requests a second, each on a new connection. Links are rings.
+
+| flood | sources | offered, carried (Mpps) | median, longest request (ms) | the same in the drain | drain (s) |
+| --- | --- | --- | --- | --- | --- |
+| SYNs | 1 | 4.6, 2.1 | 13, 30 | 22, **78** | 1.4 |
+| SYNs | 200 | 2.9, 1.3 | 13, 26 | 17, 44 | 7.8 |
+| SYNs | 100,000 | 3.0, 1.3 | 13, 26 | 17, **50** | 9.7 |
+| UDP | 1 | 8.7, 3.9 | 17, **244** | 44, **145** | 2.2 |
+| UDP | 200 | 4.0, 1.7 | 14, **85** | 16, 47 | 7.5 |
+| UDP | 100,000 | 3.5, 1.6 | 14, 32 | 21, **57** | 8.2 |
+| handshakes | 1 | 5.8, 2.6 | 14, **138** | 42, **101** | 1.7 |
+| handshakes | 200 | 2.9, 1.4 | 14, 24 | 32, **108** | 10.6 |
+| handshakes | 100,000 | 3.1, 1.5 | 13, 26 | 27, **70** | 9.8 |
+
+All 28,241 requests were answered, all their connections stayed open, and every drain completed. **The 50 ms are missed:** by 202 of 13,954 requests in the floods, and by 932 of 12,565 in the drains. Only one case of nine held in full.
+Floods from one source are the worst, because their packets are so cheap for the worker that each switch is offered 2 to 3 million a second.
+
+An earlier build, which had the first option for the room, lost nothing either. Its longest request took 539 ms, again beside UDP from one source. With links by UDP and 200 sources, its longest took 41 to 70 ms.
+
+Stock Linux hosts sent 40,000 SYNs or 120,000 new UDP flows a second at a tier on eight cores, which overloads no worker. Another tenant's longest request took 21 and 7 ms, against 57 and 43 at ad4df48b.
+
+The cost to a calm link is two more comparisons for each batch, or one for each packet on a link by UDP. A small tier also counts packets while over a quarter of a window is in use. None of that has been timed.
+
 ### What still stands in the way
 - A link has one flood. Two at once, or one that is spread over several addresses, are shed first but are waited behind. So is one with under three quarters of the packets.
 - With 20 switches or more, the simulator's first requests take 66 to 160 ms.
