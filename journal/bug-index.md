@@ -233,7 +233,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [blind-reset](bugs/blind-reset.md) (**open**): someone who could not see an idle connection could end it
 - [dns-timeout](bugs/dns-timeout.md): `timeouts.dns_ntp` is silently capped by `timeouts.udp`
 - [drain-and-switch](bugs/drain-and-switch.md): a switch's crash reset the connections of a healthy backend that was draining
-- [flood-harms-open-flows](bugs/flood-harms-open-flows.md) (**open**): a flood at one VIP costs other tenants' open flows their packets
 - [forged-handshake](bugs/forged-handshake.md): someone who can forge both ends of a connection can end it without seeing it
 - [forged-odd-answers](bugs/forged-odd-answers.md): Forged packets in a resolver's name let finished lookups fill the pool
 - [forged-strays](bugs/forged-strays.md) (**open**): forged packets in a server's name keep tenants from that server
@@ -301,6 +300,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [early-hold](bugs/early-hold.md): a move hands on the queue of an overload that has just begun
 - [false-demand](bugs/false-demand.md): a switch that lies about its queue makes a busy worker shed for all the others
 - [far-spare](bugs/far-spare.md) (**open**): a scale fills a far spare though a near one is free
+- [flood-delays](bugs/flood-delays.md) (**open**): beside a flood at one VIP, some requests of other tenants take over 50 ms
+- [flood-harms-open-flows](bugs/flood-harms-open-flows.md): a flood at one VIP costs other tenants' open flows their packets
 - [forward-never-opens](bugs/forward-never-opens.md) (**open**): a UDP port that was forwarded just after a failover stayed closed while a client kept trying
 - [half-full-first-cut](bugs/half-full-first-cut.md): light senders are shed once as a store passes half full
 - [half-full-store](bugs/half-full-store.md): light senders were shed with heavy ones while a store was about half full
@@ -351,7 +352,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stall-sheds](bugs/stall-sheds.md) (**open**): after a stall, packets are shed that the worker could carry
 - [stalling-switch](bugs/stalling-switch.md): a switch that keeps stalling sheds next to nothing
 - [stalls-break-bound](bugs/stalls-break-bound.md) (**open**): stalls that keep coming delay packets by over 250 ms
-- [syn-flood](bugs/syn-flood.md) (**open**): 75,000 forged packets a second at one VIP stopped every new connection of the tier
+- [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
 - [tenants-shed-first](bugs/tenants-shed-first.md) (**open**): tenants are shed before a forged flood from outside
 - [uneven-shedding](bugs/uneven-shedding.md): a run reports that moving slots shed more than the others
 - [unreported-overload](bugs/unreported-overload.md): the judge ends a killed worker's overload too soon
