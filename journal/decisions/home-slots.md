@@ -31,6 +31,7 @@ Its 200 connections and 100 to its forward survived a scale and a drain, and its
 - **VIPs are folded too.** Without that, a former backend that calls out from its old port would be steered to a slot with no port for it, for ever.
 - **Folded ports have their own numbers and bitmaps.** Among the others they would have made the shared pool's numbers depend on the slot, and three quarters of a home slot's draws would miss.
 - **The planner is unchanged.** It already trades slots by load, and home slots are placed so that blind dealing spreads them too. A race shows 16 on four workers, three to five each, with no load.
+  Another gives four of them over half of the packets. After a scale, and after a death and a rebalance, the busiest worker is within a tenth of the mean.
 
 A wrong guess: that slots are always dealt in runs. The first deal goes in turn, so equally spaced home slots would all have gone to one worker. Each is now one further into its stretch.
 

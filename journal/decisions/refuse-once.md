@@ -12,7 +12,8 @@
 4. It does so only if the table has its own failover, and counts at most three deaths since the slot was last clean. Otherwise it waits, as before.
 5. An owner reports its slot clean once its quarantine is over, and no flow, hold-down or stream has another order's first eighth.
 
-An exhaustive model that is not in this repository has these rules for translated flows. They hold in all 133,068 states of two orders and three deaths. A run with four orders did not finish.
+`crates/sim/src/model/successors.rs` has these rules for translated flows, with four orders, an upgrade and any number of deaths. They hold in all 141,032 states, and each of nine planted flaws is caught.
+Its server sends to two ports at once at most. Without that bound, a search in depth ran out of memory.
 
 ## The options
 
@@ -41,6 +42,19 @@ An exhaustive model that is not in this repository has these rules for translate
 - It lasted one timeout from the refusal. With a timeout under a second it was gone before the second was over, and a client beside an orphan was never let in. The new seeds found that.
 - A wrong guess: that `opened_ns` alone could tell a packet from before the refusal. The packets that have waited behind a flow's first are older than the flow too.
 - Another: that the ordinary seeds would try the rule. Their timeouts are 0.6 to 2 s, and one in 1,500 let a live flow's client back in. In the seeds that were added for it, about three in five do.
+
+## The seeds
+
+20,900 fresh seeds ran from `RETRIES` on, nearly all with deaths. They were plain, lopsided, on rings, short of ports, with tenants, folded, with IPv6, with silent switches and with long faults. A quarter of those that were not folded began in format 8.
+The first 10,000 ran before each link had its own dice, so their numbers no longer replay. No flow was remapped untold, and no packet reached another client. Nineteen failed:
+
+| how many | what | what is known |
+| --- | --- | --- |
+| 13 of the 1,600 with a folded tenant | A backend's answer left by the NAT. An example is 10240750500000003103. | Each followed a lost log, and came only after the whole quarantine and hold-down, so not by these rules. In the nine that were looked into, the new table did not have the backend. The simulated operator never gives [`--former-backend`](../bugs/forgotten-backend.md). Whether a survivor could have named it was not checked. |
+| 5 | A client was refused after the checker's end of the quarantine. An example is 10240750500000003384. | Not traced. All had timeouts that kept being lowered. In that example the limit that was broken is the one from before these rules. |
+| 1 | A packet took 57 ms. | Not traced. |
+
+On real processes, the case `retries` had 4,000 clients back between 0.9 and 2 s after their first refusal, in one run. Stock QUIC connects after 3.1 s, since its first retry comes at 999 ms.
 
 ## What it costs
 
