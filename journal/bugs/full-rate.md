@@ -64,3 +64,6 @@ No accepted packet was lost. Size a tier by those rates, with cores to spare for
 
 ## Review
 Only read. It has no marked test, for the reason above.
+
+## With a death in mid-rescale
+`harborline-killed` failed two runs of two on family 26, with nothing lost. Flows of other workers were delayed by up to 72 ms during the failover. [The runs](../runs/busy-tiers.md) have what is known.

@@ -1,7 +1,7 @@
 # A large tier moves its slots in rounds
 
 **The leader of a large tier plans and grants about seven moves every 50 ms, and each is copied at one stretch.** That halved the processor time of
-Harborline's copies, and cut the messages to its switches by three fifths. A scale still takes about three and a half cores for two seconds, and the aim was one.
+Harborline's copies, and cut the messages to its switches by three fifths. A scale still takes about three and a half cores for two seconds, and the aim was one. [The moves have since become larger](cheaper-scales.md).
 
 Unless it says otherwise, a run here is `harborline` cut to 9 s, with scales at 1.5 and 5.5 s, on 32 virtual cores of an EPYC of family 26, without a trained
 profile. The same build's cost varied by 15% from one minute to the next, and most rows are single runs. So counts are firm, and delays are not.
