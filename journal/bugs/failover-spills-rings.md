@@ -14,7 +14,7 @@ So thousands of links changed to datagrams within 100 ms, for a few packets each
 ## Fix
 In a tier of 25 switches or more, a link paces what it takes over only if that is more than 32 packets. It sends about as many in any turn.
 
-The next run had 427 spills and 21,000 bundles by datagram, though fewer moves were also left open by the leader's death. **It still failed, at 72 ms,** so the spills were not the only cause of the delay: see [the runs](../runs/busy-tiers.md).
+The next run had 427 spills and 21,000 bundles by datagram, though it also forwarded only a third as many packets, which spares datagrams too. **It still failed, at 72 ms,** so the spills were not the only cause of the delay: see [the runs](../runs/busy-tiers.md).
 
 ## Cost
 A successor may be given 32 packets from each switch at once, which is about 2 ms of its time with 200 switches.

@@ -29,6 +29,8 @@ and by then the tier has reset the server's old connection. The ACK has no data,
 So the runner now accepts one for each SYN that one of its servers has answered for an old connection, until the client has had a SYN-ACK. It must go to that client from that server, on the client's side, with the
 sequence number 0xffffffff, the SYN's number, no other flag, option or data, and right checksums. Anything else is still corrupted.
 
+With one server and a killed owner (`probes/short2.toml` of bafc9a01), c7a89452's runner called 286 packets corrupted, and its server had answered exactly 286 SYNs so. The new runner passed a run that had 238.
+
 An old connection's own bare ACK can draw a prompt too, if it arrives just after the SYN. The runner would take that for corrupted if the old connection had been reset in between, which no run has shown.
 
 ## Tests
