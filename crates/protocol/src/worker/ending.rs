@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-use super::{Life, State};
+use super::{Handler, State};
 
 /// In one step a worker sends so many resets and ICMP errors of its own accord,
 const NOTICES_PER_STEP: usize = 32;
@@ -13,7 +13,7 @@ const NOTICES_PER_STEP: usize = 32;
 const SWEEPS_PER_STEP: usize = 4;
 const STEP_EVERY: Duration = Duration::from_micros(250);
 
-impl Life<'_> {
+impl Handler<'_> {
     /// Does what is due after a removal, and returns when more will be.
     pub fn poll_ending(&mut self) -> Time {
         self.poll_hand_overs().min(self.take_ending_step())

@@ -7,11 +7,11 @@ use ferry_wire::message::Cursor;
 use ferry_wire::roster::Roster;
 use ferry_wire::table::{Legacy, Placement, RoutingTable};
 
-use super::{Life, State};
+use super::{Handler, State};
 use crate::membership::Changed;
 use crate::timing::Timing;
 
-impl Life<'_> {
+impl Handler<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.timing = Timing::new(self.membership.table());
         if changed.members {

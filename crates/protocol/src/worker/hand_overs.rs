@@ -21,7 +21,7 @@ use ferry_wire::{Incarnation, Network, SwitchId, Time};
 
 pub use self::state::HandOvers;
 use self::state::Switch;
-use super::{Life, State};
+use super::{Handler, State};
 use crate::holders::CHANGED_HANDS;
 use crate::timing::before;
 
@@ -30,7 +30,7 @@ const MOST_FORMER_TABLES: usize = 64;
 /// A switch that is not known to have a hand-over is asked again after this long, and then at twice the age each time.
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 
-impl Life<'_> {
+impl Handler<'_> {
     pub(super) fn follow_hand_overs(&mut self) {
         let State { hand_overs, egress, lease, directory, .. } = &mut *self.state;
         let (HandOvers { holders, latest, earlier_vips, switches, unsettled, missed, ask_again_at }, table) =

@@ -12,7 +12,7 @@ use ferry_wire::{SlotId, Time};
 
 use super::tenants::TenantCensus;
 use super::vips::AverageSlots;
-use super::{Counts, Life, State, Worker};
+use super::{Counts, Handler, State, Worker};
 use crate::timing::LOAD_WINDOW;
 use crate::{Outbox, SHRINK_EVERY};
 
@@ -57,7 +57,7 @@ impl Worker {
     }
 }
 
-impl Life<'_> {
+impl Handler<'_> {
     /// Does those that are due, and returns when to look again.
     pub fn do_housekeeping(&mut self, out: &mut Outbox) -> Time {
         if self.now >= self.state.housekeeping.tick_at.max(self.state.housekeeping.not_before) {

@@ -11,7 +11,7 @@ use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::UnloggedFlow;
 use ferry_wire::{Network, SlotId, Time};
 
-use super::{Life, State, Worker};
+use super::{Handler, State, Worker};
 use crate::next_hop::unlogged::TakenOver;
 use crate::slots::Slots;
 
@@ -83,7 +83,7 @@ impl State {
     }
 }
 
-impl Life<'_> {
+impl Handler<'_> {
     /// Sends the packets whose lines are on the disk, and refuses the flows that cannot go on waiting. Call it before any
     /// move may begin its hold.
     pub(super) fn poll_nat_log(&mut self) {

@@ -5,7 +5,7 @@ use ferry_wire::survey::{Answer, Ends, Purpose, Query, Sight};
 use ferry_wire::table::RoutingTable;
 use ferry_wire::{CoordinatorId, Network, SlotId};
 
-use super::{Life, Worker};
+use super::{Handler, Worker};
 
 impl Worker {
     /// One step of [`ferry_flows::Slot::list_ports`]. A slot that is not here has no flows.
@@ -25,7 +25,7 @@ impl Worker {
     }
 }
 
-impl Life<'_> {
+impl Handler<'_> {
     pub fn handle_query(&mut self, from: CoordinatorId, token: u64, query: Query) {
         let state = &mut *self.state;
         let incarnation = state.me.incarnation;

@@ -8,9 +8,9 @@ use ferry_wire::{NodeId, Peer, SwitchId, Time};
 
 use self::state::Encoded;
 pub use self::state::TableService;
-use super::{Life, State};
+use super::{Handler, State};
 
-impl Life<'_> {
+impl Handler<'_> {
     #[cold]
     pub(super) fn handle_table_query(&mut self, switch: SwitchId, query: TableQuery) {
         let State { table_service: TableService(encoded), words, lease, timing, .. } = &mut *self.state;

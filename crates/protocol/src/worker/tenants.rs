@@ -10,7 +10,7 @@ use ferry_wire::tenant::{Counts, Totals};
 use ferry_wire::traffic::Account;
 
 pub use self::state::TenantCensus;
-use super::{Life, State};
+use super::{Handler, State};
 
 /// From the end of one count to the start of the next.
 const COUNT_EVERY: Duration = Duration::from_secs(1);
@@ -19,7 +19,7 @@ const RECORDS_PER_STEP: u32 = 8192;
 /// Each line of a report puts off the next one by this much, so the leader hears of a thousand tenants a second from a worker.
 const GAP_PER_TENANT: Duration = Duration::from_millis(1);
 
-impl Life<'_> {
+impl Handler<'_> {
     pub(super) fn handle_tenant_totals(&mut self, totals: &Totals) {
         let State { me, cx, .. } = &mut *self.state;
         if totals.incarnation == me.incarnation {

@@ -7,9 +7,9 @@ use ferry_wire::survey::Sight;
 use ferry_wire::trace::{Hop, Mapping, Probe, Translation};
 use ferry_wire::{Network, SlotId};
 
-use super::{Life, State};
+use super::{Handler, State};
 
-impl Life<'_> {
+impl Handler<'_> {
     pub(super) fn trace(&mut self, slot: SlotId, from: Network, probe: &Probe) -> Sight {
         let State { slots, cx, lease, .. } = &mut *self.state;
         let Some(owned) = slots.get(slot).filter(|_| lease.holds(self.now)) else { return Sight::NotHere };

@@ -17,7 +17,7 @@ pub use self::average::AverageSlots;
 pub use self::state::VipWatch;
 use self::state::{Check, Ends};
 use super::health_check::Connection;
-use super::{Life, State};
+use super::{Handler, State};
 
 /// In one step a worker begins so many checks. Each costs about as many hashes as the tier has workers.
 const CHECKS_PER_STEP: usize = 16;
@@ -29,7 +29,7 @@ const DRAINS_EVERY: Duration = Duration::from_secs(10);
 /// The leader waits ten times as long for word of a removed backend's stream.
 const STREAMS_EVERY: Duration = Duration::from_secs(FormerPort::CLIENT_IS_KEPT.as_secs() / 4);
 
-impl Life<'_> {
+impl Handler<'_> {
     /// Does what is due, and returns when to look again. Timeouts and reports wait for the housekeeping's tick.
     pub fn poll_vips(&mut self) -> Time {
         let now = self.now;
