@@ -43,6 +43,7 @@ But [the shipped program showed no gain](#review), and with 200 switches and 64 
 
 The heir now repeats its word after 5 and 15 ms, so one lost datagram no longer matters. Pacing would not help, since the heir's own packets would wait behind the paced ones.
 To end the bug, a link must let its other slots pass what is owed, which needs a second queue.
+A side queue has been built, and is not in the tree: see [the decision](../decisions/side-queue.md). It did not end this bug.
 
 ## Cost
 A redirect has one more field. If the word is lost, the heir's new flows wait 25 ms. The dead flows' packets of the last half second get no reset, and their next ones do.

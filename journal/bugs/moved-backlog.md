@@ -20,7 +20,7 @@ At the flip a switch puts all that it has kept for those slots on the destinatio
 That is the cause of [heir-backlog](heir-backlog.md) too, where the backlog is 0.7 s at most. Here it is as long as the cut.
 
 ## Fix
-None was tried. The second queue that heir-backlog calls for would mend both.
+A side queue has been built, and is not in the tree: see [the decision](../decisions/side-queue.md). With it the test below passes.
 
 ## Cost
 None, as nothing has changed.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use ferry_sim::fault::{Medium, Storm};
-use ferry_sim::{Detail, Transcript};
+use ferry_sim::{Detail, Dice, Transcript, World};
 
 use super::*;
 
@@ -20,6 +20,25 @@ fn a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms(
         let longest = script.wait(ms(400)).offer(0.0, EVEN).wait(ms(500)).world.checker.longest_delay;
         println!("MEASURE step {switches} {longest:?}");
         assert!(longest < ms(200), "{longest:?} with {switches} switches");
+    }
+}
+
+/// Always on datagrams.
+// Known issue: journal/bugs/surge-tail.md
+#[test]
+#[should_panic(expected = "the last packets of the overload took")]
+fn nor_does_one_that_begins_at_another_moment() {
+    for after in (507..650).step_by(6).map(ms) {
+        let mut setup = setup();
+        setup.config.switches = 200;
+        let mut script = Script { world: World::new(setup, Dice::new(0), Detail::Steps), stream: None };
+        operator::start(&mut script.world, 1).unwrap();
+        script.world.talking = true;
+        script.skip(s(1)).world.surge(Some(us(300)), &[1; 200]);
+        script.wait(after).world.surge(Some(us(5)), &[1; 200]);
+        script.wait(ms(400)).offer(0.0, EVEN).run_on(ms(500));
+        let longest = script.world.checker.longest_delay;
+        assert!(longest < ms(200), "the last packets of the overload took {longest:?}");
     }
 }
 
