@@ -90,7 +90,8 @@ fn flood_one_that_stays_down(crashing: &[Site], delays_the_fence: bool) -> Vec<P
     if delays_the_fence {
         (0..3).for_each(|id| script.world.stall_switch_disk(SwitchId(id), s(9)));
     }
-    script.wait(s(8));
+    // A flood needs a UDP flow, and the hosts may by chance have none open in that slot.
+    script.wait(s(8)).world.traffic.open(SlotId(slot), true, false);
     let flooded = script.world.pace(10_000, |traffic, _| traffic.flood(SlotId(slot)));
     assert!(SWITCHES.iter().any(|&it| script.counter(it, "dropped_total") > 0), "no store has filled");
     let objections = flooded.err().into_iter().chain(script.run_on(ms(4500))).map(|it| it.promise).collect();
