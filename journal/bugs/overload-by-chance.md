@@ -36,6 +36,7 @@ Seeds marked * replay at c039e90d, those marked † at df9a86f1, and the rest at
 | 4000001900000332, at f523e5e4 | A packet of a slot that had moved past a silent next hop took 511 ms. | not traced |
 | 1900000411, at c375add7 | [stall-sheds](stall-sheds.md): a link still had 330 ms of a stall's allowance. A packet took 263 ms, with no move running. | open, and since redrawn |
 | 1000001900000521, at e63d5bea with the [side queue](../decisions/side-queue.md) | A packet took 50.6 ms in a move that was released without its next hop's answer. | not traced further |
+| 1000001900000274, at 4441cdff | Moving slots shed 172 packets more than their share. | not traced |
 
 ## Fix
 A worker whose core is full while packets wait in a switch is now behind, though it runs out of packets. That leaves one whose ring is so small that it really idles for a twentieth of its time.

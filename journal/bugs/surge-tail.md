@@ -12,8 +12,8 @@ remedy = "None is needed."
 # surge-tail: the last packets of a steep overload are late in a large tier
 
 ## How it showed
-`a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms` failed at c375add7, with 239 ms and 200 switches, and passed again once it was redrawn.
-At 53ae5e08, with the step put off by up to 47 ms, four runs of eight took 234 to 245 ms and the others 162 to 168. So that race passes by its timing.
+`a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms` failed at c375add7, with 239 ms and 200 switches, and has since passed or failed with each change that redrew it.
+At 53ae5e08, with the step put off by up to 47 ms, four runs of eight took 234 to 245 ms and the others 162 to 168. So that race passes only by its timing.
 It is older than the [gradual windows](../decisions/rescue.md): without those, four runs took 185, 199, 200 and 231 ms.
 
 ## Cause
