@@ -352,6 +352,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stall-sheds](bugs/stall-sheds.md) (**open**): after a stall, packets are shed that the worker could carry
 - [stalling-switch](bugs/stalling-switch.md): a switch that keeps stalling sheds next to nothing
 - [stalls-break-bound](bugs/stalls-break-bound.md) (**open**): stalls that keep coming delay packets by over 250 ms
+- [surge-tail](bugs/surge-tail.md) (**open**): the last packets of a steep overload are late in a large tier
 - [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
 - [tenants-shed-first](bugs/tenants-shed-first.md) (**open**): tenants are shed before a forged flood from outside
 - [uneven-shedding](bugs/uneven-shedding.md): a run reports that moving slots shed more than the others
