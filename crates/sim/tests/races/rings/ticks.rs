@@ -94,6 +94,25 @@ fn crowded_by_udp() -> Script {
 }
 
 #[test]
+fn a_large_tiers_links_send_on_every_other_tick_and_may_share_datagrams_only_meanwhile() {
+    let mut script = crowded_by_udp();
+    let shares = |script: &mut Script| {
+        let switch = script.world.nodes.iter_mut().find(|node| Site::from(node.id) == SWITCHES[0]).unwrap();
+        switch.process.as_mut().unwrap().machine().shares_datagrams()
+    };
+    assert_eq!(reads(&mut script, SWITCHES[0]), 10);
+    // What it sends at one time may take two datagrams.
+    let sent =
+        Vec::from_iter((0..=20).map(|_| total(script.wait(TICK), &SWITCHES[..1], "bundles_sent_total")));
+    assert!(sent.windows(3).all(|it| (it[0] == it[1]) != (it[1] == it[2])), "{sent:?}");
+    let delay = script.world.checker.longest_delay;
+    assert!(delay < TICK * 3 && shares(&mut script), "{delay:?}");
+    script.world.host_tick = Duration::ZERO;
+    assert!(reads(&mut script, SWITCHES[0]) > 25 && !shares(&mut script));
+    finish(&mut script);
+}
+
+#[test]
 fn a_scale_by_udp_aborts_nothing_and_keeps_within_the_pause_while_the_tick_changes() {
     let mut script = crowded_by_udp();
     for instances in [3, 1] {
