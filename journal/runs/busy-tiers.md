@@ -17,7 +17,14 @@ A plain packet costs a worker 1.9 to 2.7 µs there, so one carries about 400,000
 | `lossy-pair` | pass, 35 ms | pass, 8 ms | |
 | `bad-evening` | invalid | invalid | The runner again. |
 
-The heaviest flows of `heavy-flows`, `far-log`, `hot-worker` and `bad-evening` were then made lighter, so that the runner can offer them and no worker is full. No limit changed, and `dying-leaders` is as it was.
+The heaviest flows of `heavy-flows`, `far-log`, `hot-worker` and `bad-evening` were then made lighter, so that the runner can offer them and no worker is full. No limit changed, and `dying-leaders` is as it was, so its 104 ms stands as a failure.
+
+| scenario | at first: `pps`, `flow_zipf`, heavy flows | now |
+| --- | --- | --- |
+| `heavy-flows` | 1,200,000, 1.1, 4 of 100,000 | 1,000,000, 0.9, 6 of 60,000 |
+| `far-log` | 1,400,000, 1.0, 2 of 50,000 | 1,400,000, 0.9, 2 of 50,000 |
+| `hot-worker` | 1,000,000, 1.2, none | 800,000, 1.05, none, with `target_busy` at 0.45 |
+| `bad-evening` | 1,300,000, 1.1, 3 of 80,000 | 1,300,000, 0.9, 4 of 60,000 |
 
 ## As they are now, on 32 cores of family 26
 
