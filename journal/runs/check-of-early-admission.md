@@ -36,6 +36,11 @@ The builds were the test profile's, with assertions. All runs but one shared fou
 | `accounts` | Every node restarts amid rescales. The totals were exact to the byte, and 112 traces were right. | c375add7 |
 | `flood`, `flood-by-udp` | A flood at the VIP's address, of which 8 and 10 million packets were shed | 53ae5e08 |
 
+After the later changes, `power`, `restore`, `upgrade`, `accounts`, `streams` and `deaths-by-udp` held at d0c5402e. `deaths`, `upgrade-by-udp`, `streams` and `accounts` held at c0f5e839.
+
+Three tries at c0f5e839 to kill and freeze the multiplexer under 26 switches gave no verdict on it. With spare time the scheduler set no tick, so nothing was handed over, and all 113,615 packets came out right.
+With busy loops on its cores to force a tick, one scale was rolled back after 32 aborted moves, and the other run did not end in 75 s. The machine had 160 to 225 runnable threads, so crowding is the likely cause, but that was not shown.
+
 Three first runs failed by faults of the new recorder, which was then changed. In `deaths` and `restore` it did not match ICMP errors to their packets. In `deaths-by-udp` it stopped while it was still two seconds behind.
 The recorder has no planted defects of its own, so only those runs show that it can fail.
 
@@ -107,6 +112,7 @@ They ran at c7a89452. 77 held at once, and 23 more in the end.
 | Drops counted from the start (b3232314), and pairing's limits (f7ccd54a) | As strict, and stricter. |
 | A seed of overload-by-chance that no longer fails (7f5e1d42) | It was redrawn, and the bug stays open with no failing test. |
 | The runner accepts prompts (e376b296) | Accepted. Each must be earned, and is checked field by field. |
+| A race of outages opens the flow that it floods (324af352) | As strict. |
 | The new busy scenarios' loads were lowered after their first runs. | Accepted on their author's account. No landed test was weakened. |
 
 ## Not checked
