@@ -40,6 +40,19 @@ For the windows, each link's part beyond the even share now follows its target o
 
 At first the sum followed slowly too. A new worker guesses its speed too high, so a drain into one then took 267 ms. The sum is now cut at once.
 
+## The result
+These are all the runs of the whole scenarios, on the same machine and with no profile. They did not take turns with the old build. Up to 11 s were stolen in each three.
+
+| scenario | build | seed | verdict | moved flows' longest, ms | slowest packet, ms | shed, thousands |
+| --- | --- | --- | --- | --- | --- | --- |
+| `rescue` | c7a89452 | 5801 | fail | 68.7 | 271 | 3,464 |
+| | e63d5bea with the [side queue](side-queue.md) | 58101 to 58103 | 3 passes | 10.0, 11.3, 9.3 | 159, 179, 157 | 3,422, 3,615, 3,499 |
+| | 4441cdff | 58104 to 58107 | 4 passes | 7.8, 10.9, 8.1, 12.8 | 158, 159, 159, 159 | 3,397, 3,492, 3,487, 3,431 |
+| `rescue-leader-killed` | 4441cdff | 58201 | pass | 11.1 | 158 | 3,562 |
+| `rescue-destination-killed` | 4441cdff | 58201 | **fail** | 9.2 | 159 | 3,527 |
+
+The last killed nobody, and so says nothing of a death. Its kill waits for a move that begins 300 ms after the command, and by then the last had begun. The old build's whole rescale took 230 to 270 ms here, so the scenario needs an earlier moment on a machine this fast.
+
 ## What it costs
 A rescue takes about 0.1 s longer, in 75 moves and not 45, and its sources shed for 80 ms longer. Fewer packets are shed at the destinations, so the totals above are equal within their noise.
 In the simulator, whose slots have next to nothing to copy, the pacing alone takes moved flows from 20 ms to 6, and sheds 2,677 packets after the command where 2,224 were shed.
