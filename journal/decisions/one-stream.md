@@ -50,6 +50,33 @@ What ships has the two bold rows together. Commit 42872c79 has the switches for 
 - **Prefetching** saved about 50 ns at each end, by the profiles at rest. About half of that came from prefetching the keys, whose address the library does not give.
   The experiment read it out of the key's bytes, which is not worth a third of a core, so that part does not ship.
 
+## The whole
+
+These are all the runs with every kept change, of e44c2463 but for the three rows that came before [the two faults](#what-went-wrong) were mended. None had a profile-guided build, and ad4df48b was not run beside them.
+
+| family | Mpps, and length | stolen, s | ns: instance + switch + runner | idle cores | longest delay of a moved flow | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 25 | 5, whole | 0 | 1,798 + 1,281 + 411 | 12.6 | 45 ms | pass |
+| 25 | 5, whole | 216 | 2,347 + 1,581 + 541 | 4.3 | 175 ms, and 20 shed | fail |
+| 25 | 5, whole | 286 | 2,715 + 2,108 + 607 | 4.5 | 10.5 s | invalid |
+| 25 | 12.5, 14 s | 0 | 1,026 + 716 + 316 | 3.6 | 99 ms | fail |
+| 25 | 12.5, 14 s, twice | 157, 208 | about 2,350 | 0.5 | 12 s | invalid |
+| 26 | 20, 9 s | under 2 | 529 + 376 + 174 | 7.9 | 55 ms | pass |
+| 26 | 25, 9 s | under 2 | 525 + 403 + 213 | 1.6 | 2.3 s, and 491,441 shed | invalid, at 24.2 Mpps |
+| 26, before | 20, 8 s | under 5 | 605 + 419 + 202 | 4.6 | 929 ms | fail |
+| 26, before | 25, 8 s | under 5 | 495 + 357 + 184 | 3.2 | 1.4 s | fail |
+| 26, before | 40, 8 s | under 5 | 377 + 328 + 232 | 0.2 | 16 s, and 6.5 million lost | invalid, at 31.8 Mpps |
+
+**So three passes of three at 5 Mpps have not been shown.** Offered twice the 20 Mpps that passed, the tier delivered 31.8. But the runner then fell 14 s behind and overflowed its own sockets, so that run says nothing of recovery.
+A host from which a fifth of the time is stolen still collapses in a scale, and that was not traced.
+
+Small tiers are as they were. `eighth-vxlan`, which has plain VXLAN and mixed sizes, was cut to 8 s and ran in turn with ad4df48b on family 25:
+
+| | ns in instance + switch, with the seconds stolen |
+| --- | --- |
+| ad4df48b | 1,964 + 1,689 (12, failed), 1,970 + 1,696 (12), 1,705 + 1,512 (0) |
+| e44c2463 | 2,070 + 1,657 (54, failed), 1,638 + 1,506 (5), 1,711 + 1,590 (0) |
+
 ## The form of the multiplexer
 
 A switch's death must cost only its own share, and so must any other single process's.
