@@ -109,4 +109,6 @@ We had also believed that [the scheduler does not help on UDP](windows-by-core.m
   would go. To gain more, a worker must send all of a host's together. The multiplexer would also need a port that other hosts can reach.
 - **Rarer acknowledgements.** The windows, the probes and the rules for successors all go by their 64 ms.
 - **Leases for each host.** They would return about a core, and change who votes.
+- The whole scenario has not run on the build that landed, and nothing has measured the recovery from an overload.
+- No test freezes or kills `ferry multiplexer` under a real tier. Its unit tests do both, on real sockets.
 - The simulator does not model the multiplexer. To it that is a network which delays, loses and reorders.
