@@ -110,3 +110,19 @@ A longer `linger` saved the switches a third of their datagrams, and perhaps som
 
 **The question.** Does the large tier now keep order over a real network at 25 Mpps, settle within 5 s, and come through a host's loss of power in mid-rescale? One machine cannot say, since its paths neither stall nor differ.
 Destinations now keep packets back for a next hop that has not answered, which should end the reorderings above. The tier needs about as many hosts as before, since each carries only some 30,000 datagrams a second.
+
+There were 150 hosts: 50 of three cores for the switches, 64 for the instances, 32 for the traffic, and four of four cores for the rest. None was left out. The build had no profile, and neither the multiplexer nor a tick by UDP was in use.
+**Both runs failed, so the question is still open.** Neither doubled, reordered, remapped or corrupted anything, or had two owners.
+
+| Mpps | seed | slowest probe of a host, median and worst | edge datagrams that the network dropped | shed | settled, up and down | aborted moves | quiet p50, p99, longest |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | 301 | 141, 649 ms | 148,000 | 33 million | replaced after 13 s, 25 s | 242 | 49, 705, 4,557 ms |
+| 12.5, and an instance's host lost power | 302 | 119, 550 ms | 81,000 | 1.6 million | replaced after 13 s, 28 s | 104 | 32, 413, 4,424 ms |
+
+The network was far worse than at 1c6829c, where it dropped 1,637 datagrams at most. The median host was 65 to 71% busy in the first run, and packets were being shed from each run's first moment. No old build ran beside this one, so it is not known how much of the difference is ours.
+The power failed at 16 s, later than planned, when no move was open. Successors served after 2.3 s.
+
+Two things are ours to look into, and neither has been traced:
+
+- **A scale crawls on such a network.** Of the 346 aborts, 240 were for a next hop that had not answered in time, which slows the whole operation's pace. The old build released without the answer, settled in 3 s, and reordered packets.
+- **A few links were seconds behind with no operation running.** In the second run that was two switches and two workers, for 6.5 s, though no probe took over 0.55 s.
