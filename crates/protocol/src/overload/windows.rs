@@ -154,6 +154,7 @@ impl Windows {
     }
 
     /// A worker with time to spare gathers its acks, so what a switch has outstanding is no claim unless packets wait there.
+    /// It has then served what that switch last sent, so one that has said no more within the [`BUDGET`] has shed the rest.
     fn gather_claims(&mut self, now: Time, is_behind: bool) {
         self.claims.clear();
         (self.is_any_full, self.late_ms, self.shed_per_s, self.packets) = (false, 0, 0, 0.0);
@@ -166,7 +167,7 @@ impl Windows {
             self.late_ms = self.late_ms.max(if demand.is_waiting { demand.late_ms } else { 0 });
             self.shed_per_s = self.shed_per_s.saturating_add(demand.shed_per_s);
             self.packets += demand.packets as f32;
-            if is_behind || demand.is_waiting {
+            if is_behind || demand.is_waiting && now < *said_at + BUDGET {
                 self.claims.push(Claim {
                     link,
                     packets: demand.packets as f32,
