@@ -97,6 +97,8 @@ pub struct Lanes {
     overtaken_until: Time,
     /// When a packet of either lane was last shed.
     shed_at: Option<Time>,
+    /// The SYNs that have lately been shed, less the other packets, within bounds.
+    syn_lead: u8,
     /// When the worker last had time to spare while the flood's packets waited, and the part of the window that the flood then got.
     starved: Option<(Time, f32)>,
     /// From then on the link has had less than its [`ASSURED`] rate.
@@ -259,9 +261,15 @@ impl Lanes {
         if self.flood.is_some() { Time::NEVER } else { self.overtaken_until }
     }
 
-    pub fn note_shed(&mut self, now: Time) {
+    pub fn note_shed(&mut self, now: Time, syns: u32, others: u32) {
         self.shed_at = Some(now);
+        self.syn_lead = (u32::from(self.syn_lead) + syns).saturating_sub(others).min(u8::MAX.into()) as u8;
         self.flood.iter_mut().for_each(|flood| flood.shed_at = Some(now));
+    }
+
+    /// Whether shedding SYNs is enough. The flooded address's open flows are then no part of the excess, and may use the whole window.
+    pub fn sheds_mostly_syns(&self) -> bool {
+        self.syn_lead > u8::MAX / 2
     }
 
     /// The link has had this `window` for so long.
