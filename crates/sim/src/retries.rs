@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use ferry_wire::api::Request;
+use ferry_wire::table::PORT_ORDERS;
 use ferry_wire::{NodeId, Time, VERSION};
 
 use crate::dice::Dice;
@@ -21,6 +22,14 @@ pub fn draw(setup: &mut Setup, dice: &mut Dice) {
     let timeouts = &mut setup.config.timeouts;
     [timeouts.udp, timeouts.dns_ntp, timeouts.icmp] = [(); 3].map(|()| ms(dice.pick(&[2500, 4000])));
     setup.retries = true;
+}
+
+/// Whether four owners of some busy slot may yet wake, each with another order of ports. That is the limit woken-owner.
+pub fn has_slot_with_no_udp_port(world: &World) -> bool {
+    let may_wake = world.cluster().table.fenced_workers.iter().filter(|it| it.stopped_in.is_none());
+    let taken =
+        Vec::from_iter(may_wake.flat_map(|it| &it.slots).map(|&(slot, deaths)| (slot, deaths % PORT_ORDERS)));
+    world.setup.busy_slots.iter().any(|&slot| (0..PORT_ORDERS).all(|order| taken.contains(&(slot, order))))
 }
 
 /// After four deaths, a slot gives UDP no port until one of those owners is known to have stopped. Some never come back.
