@@ -429,6 +429,33 @@ fn arp_is_answered_for_peers_at_the_port_of_their_route_but_never_about_the_aske
     );
 }
 
+#[test]
+fn a_listed_gateway_answers_a_peers_ping_and_no_other_address_does() {
+    let answer = |cluster: &ClusterState, peer: &str, ends: [&str; 2]| {
+        let (mut switch, mut out, mut frame) = (following(cluster.clone()), Outbox::default(), Vec::new());
+        let [source, destination] = ends.map(|host| std::net::SocketAddr::new(host.parse().unwrap(), 7));
+        let ping = IpPacket { source, destination, transport: Transport::EchoRequest, payload: b"anyone" };
+        edge::write_vxlan(&mut frame, 1, [2; 6], &ping.to_vec());
+        switch.handle_edge(Time::ZERO, Time::ZERO, format!("{peer}:50000").parse().unwrap(), &frame);
+        switch.poll(Time::ZERO, &mut out);
+        let (to, reply) = out.edge_replies.iter().next()?;
+        let (ip, message) = ferry_wire::packet::ip::split(edge::vxlan_packet(reply)?).unwrap();
+        let (echo, data) = ip.icmp(message).unwrap();
+        assert_eq!([ip.source(), ip.destination()], [destination.ip(), source.ip()]);
+        assert_eq!((echo.kind, echo.identifier.get(), data), (0, 7, &b"anyone"[..]));
+        Some(to.to_string())
+    };
+    let (cluster, to_gateway) = (&mut routed(), ["10.1.0.2", "10.1.0.1"]);
+    assert_eq!(answer(cluster, "192.0.2.1", to_gateway), None);
+    change(cluster, true, |edge| {
+        edge.gateways = ["10.1.0.1", "fe80::1"].map(|it| it.parse().unwrap()).into()
+    });
+    assert_eq!(answer(cluster, "192.0.2.1", to_gateway).unwrap(), "192.0.2.1:4789");
+    assert_eq!(answer(cluster, "192.0.2.1", ["fe80::2", "fe80::1"]).unwrap(), "192.0.2.1:4789");
+    assert_eq!(answer(cluster, "192.0.2.1", ["10.1.0.2", "198.18.0.2"]), None);
+    assert_eq!(answer(cluster, "198.51.100.1", to_gateway), None);
+}
+
 /// On a bridged segment such a host answers for itself, and a second answer would take its traffic away.
 #[test]
 fn nor_is_it_answered_for_an_address_that_a_route_shows_to_be_a_hosts() {

@@ -14,6 +14,7 @@ pub fn explain(reason: &str) -> Option<&'static str> {
         "fragment_without_checksum" => {
             "it is fragmented UDP with no checksum, on an address that tenants share"
         }
+        "gateway_ping" => "a switch answers pings to a listed gateway itself",
         "late" => "it waited in a silent switch until its flow had ended",
         "malformed" => "a header is cut short, or its lengths disagree",
         "martian" => "no router forwards its source or its destination",

@@ -3,13 +3,14 @@
 use std::net::IpAddr;
 
 use ferry_flows::Policy;
-use ferry_wire::packet::ip;
+use ferry_wire::packet::{Protocol, ip};
 use ferry_wire::survey::{Answer, Query, Sight};
 use ferry_wire::table::RoutingTable;
 use ferry_wire::tenant::{DEFAULT_NAME, Named};
 use ferry_wire::trace::{Hop, Ingress, Probe};
 use ferry_wire::{CoordinatorId, Epoch, Identity, Network, Side};
 
+use super::arp::GATEWAY_PING;
 use super::ingress::{NO_VOTERS, Steered, UNKNOWN_PEER};
 use super::numbering::NO_OWNER;
 use super::{Counts, Life, Switch};
@@ -71,7 +72,11 @@ impl Life {
         let peer = peers
             .into_iter()
             .min_by_key(|&peer| (steer(peer).is_err(), !self.sources.behind(peer).sides.contains(side)));
-        let steered = peer.map_or(Err(UNKNOWN_PEER), steer).and_then(|steered| match steered {
+        let is_answered = probe.protocol == Protocol::Icmp
+            && peer.is_some_and(|peer| self.sources.behind(peer).sides.contains(side))
+            && self.neighbours.lists(self.network_of(vni, &packet), probe.destination.ip());
+        let steered = if is_answered { Err(GATEWAY_PING) } else { peer.map_or(Err(UNKNOWN_PEER), steer) };
+        let steered = steered.and_then(|steered| match steered {
             _ if !self.has_voters => Err(NO_VOTERS),
             Steered { slot, .. } if self.routes[slot.index()].epoch == Epoch(0) => Err(NO_OWNER),
             steered => Ok(steered),

@@ -77,6 +77,10 @@ impl Neighbours {
         }
     }
 
+    pub fn lists(&self, network: Network, gateway: IpAddr) -> bool {
+        self.segments.get(&network).is_some_and(|segment| segment.lists(gateway))
+    }
+
     /// The network of a neighbour, whose address has a route of the network `routed`. That address need not be one of its
     /// hosts': a router solicits from a link-local one, and Linux asks from its underlay address when that has been pinged.
     pub(super) fn network_of(
@@ -95,7 +99,11 @@ impl Neighbours {
 impl Segment {
     pub(super) fn is_gateway(&self, address: IpAddr, asker: [u8; 6]) -> bool {
         let is_a_host = [None, Some(asker)].into_iter().any(|mac| self.hosts.contains(&(address, mac)));
-        self.gateways.contains(&address) || self.is_proxied[usize::from(address.is_ipv6())] && !is_a_host
+        self.lists(address) || self.is_proxied[usize::from(address.is_ipv6())] && !is_a_host
+    }
+
+    pub(super) fn lists(&self, gateway: IpAddr) -> bool {
+        self.gateways.contains(&gateway)
     }
 
     /// Failing a route to this MAC address, any route by the same next hop will do.
