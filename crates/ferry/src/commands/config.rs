@@ -18,6 +18,8 @@ use crate::print::{self, Format};
 use crate::target::Target;
 
 const POLL_EVERY: Duration = Duration::from_millis(25);
+/// The lower exit codes stand for failures.
+const DIFFERS: u8 = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -32,6 +34,9 @@ pub struct Args {
     /// Likewise, but print only what would change.
     #[arg(long, global = true, conflicts_with = "dry_run")]
     diff: bool,
+    /// With --diff, exit with 4 if anything would change.
+    #[arg(long, global = true, requires = "diff")]
+    exit_code: bool,
     /// Make the change even if it would drop live traffic, or undo what was changed since the file was read.
     #[arg(long, global = true)]
     force: bool,
@@ -150,7 +155,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         wait_until_in_force(&client, args.wait)?;
     }
     if args.diff {
-        return Ok(ExitCode::SUCCESS);
+        return Ok(ExitCode::from(if args.exit_code && !differences.is_empty() { DIFFERS } else { 0 }));
     } else if applies && !args.format.json {
         println!("The configuration is in force everywhere.");
         return Ok(ExitCode::SUCCESS);

@@ -20,6 +20,19 @@ fn tier() -> Shell {
 }
 
 #[test]
+fn a_script_can_tell_by_the_exit_code_that_a_file_differs() {
+    let (_turn, shell) = (take_turn(), tier());
+    let live = shell.ok("config");
+    for (mtu, code) in [("mtu = 8900", 0), ("mtu = 1500", 4), ("mtu = 'large'", 2)] {
+        shell.write("live.toml", &live.replace("mtu = 8900", mtu));
+        let output = shell.command("config --set live.toml --diff --exit-code").output().unwrap();
+        assert_eq!((output.status.code(), output.stdout.is_empty()), (Some(code), code != 4));
+    }
+    shell.fails("config --exit-code", 2, "--diff");
+    assert_eq!(shell.ok("config"), live);
+}
+
+#[test]
 fn a_file_that_was_read_before_a_colleagues_change_does_not_undo_it() {
     let (_turn, shell) = (take_turn(), tier());
     shell.write("live.toml", &shell.ok("config").replace("mtu = 8900", "mtu = 1500"));
