@@ -16,13 +16,16 @@ start_switch() {
         --metrics "198.19.1$1.2:9701" --keys .ferry/keys --state-dir "state$1" --coordinators "$coordinators"
 }
 start_bird() { spawn "bird-$1" "$1" bird -f -c "$1.conf" -s "$1.ctl"; }
-start_announcer() { spawn "announcer$1" "s$1" "$FERRY" announce --switch "198.19.1$1.2:9701" --bird "s$1.ctl"; }
+start_announcer() {
+    mkdir -p "/run/announce-$1"
+    spawn "announcer$1" "s$1" "$FERRY" announce --switch "198.19.1$1.2:9701" --bird "s$1.ctl" --state-file "/run/announce-$1/state.conf"
+}
 
 # bird_conf FILE HOST ROUTER
 bird_conf() {
     echo "log stderr all; define FERRY_EDGE = $shared/32; define FERRY_HOST = $2; define FERRY_ROUTER = $3;"
     echo "define FERRY_AS = 65001; define FERRY_ROUTER_AS = 65000;"
-    echo "include \"$recipe/$1.conf\";"
+    cat "$recipe/$1.conf"
 }
 
 # Whether the router sends to exactly these switches.
@@ -43,7 +46,8 @@ up_behind_bgp() {
         ip netns add s$n
         join s$n 198.19.1$n.2 198.19.1$n.1 2001:db8:1$n:
         ip -n s$n link set lo up && ip -n s$n address add $shared/32 dev lo
-        bird_conf switch 198.19.1$n.2 198.19.1$n.1 > s$n.conf
+        # The hosts share one /run.
+        bird_conf switch 198.19.1$n.2 198.19.1$n.1 | sed "s,/run/ferry-announce,/run/announce-$n," > s$n.conf
         echo "protocol bgp from ferry_switch { neighbor 198.19.1$n.2 as FERRY_AS; }" >> underlay.conf
         start_bird s$n && start_announcer $n
     done
@@ -112,6 +116,20 @@ case_bgp_restarts() {
     done
     until_true carries_traffic 3
     touch stop && wait $sender
+}
+
+# With the announcers stopped, nothing could put right a route that a reload had changed.
+case_bgp_reloads() {
+    up_behind_bgp
+    end TERM switch3 && until_true routed_to 1 2
+    for n in 1 2 3; do
+        kill -STOP "${pid[announcer$n]}"
+        for reload in configure "configure soft"; do
+            birdc -s s$n.ctl "$reload" | grep Reconfigured > /dev/null || fail "BIRD did not reload"
+        done
+    done
+    sleep 1
+    routed_to 1 2 || fail "a reload changed the routes"
 }
 
 # suffer FAULT REPAIR: the router must leave switch 2 within the hold time, and lose nothing from then on.

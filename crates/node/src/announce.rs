@@ -3,14 +3,14 @@
 //! It is a process of its own, because a switch that is frozen or killed cannot withdraw itself. BFD covers the loss of
 //! the host or of BIRD, and systemd's watchdog covers this process. See `docs/bgp.md`.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::thread;
 use std::time::Duration;
+use std::{fs, thread};
 
 use anyhow::{Context, Result, ensure};
 use sd_notify::NotifyState;
@@ -36,6 +36,9 @@ pub struct Options {
     /// The protocol in BIRD's configuration that has the route to announce
     #[arg(long, value_name = "NAME", default_value = "ferry", value_parser = parse_protocol)]
     pub protocol: String,
+    /// A file that the protocol includes, so that a reload of BIRD keeps the route as it is
+    #[arg(long, value_name = "PATH")]
+    pub state_file: Option<PathBuf>,
 }
 
 fn parse_protocol(name: &str) -> Result<String> {
@@ -55,7 +58,7 @@ pub fn run(options: Options) -> Result<()> {
     while !stopping.load(Ordering::Relaxed) {
         let readiness = check(switch);
         // BIRD is told every time, because it forgets when it restarts.
-        let told = options.tell_bird(if readiness.is_ok() { "enable" } else { "disable" });
+        let told = options.set_route(readiness.is_ok());
         let status = match (&told, readiness) {
             (Err(error), _) => format!("{error:#}"),
             (Ok(()), Err(why)) => format!("withdrawn: {why:#}"),
@@ -73,7 +76,14 @@ pub fn run(options: Options) -> Result<()> {
         last_status = status;
         thread::sleep(CHECK_EVERY);
     }
-    options.tell_bird("disable")
+    options.set_route(false)
+}
+
+/// A reload gives each protocol the state that BIRD's configuration has for it. BIRD never sees half of this file.
+fn save(path: &Path, is_announced: bool) -> io::Result<()> {
+    let draft = path.with_added_extension("new");
+    fs::write(&draft, if is_announced { "disabled off;\n" } else { "disabled on;\n" })?;
+    fs::rename(draft, path)
 }
 
 /// Fails, with the reason, unless the switch's `/readyz` answers 200.
@@ -82,7 +92,7 @@ fn check(switch: SocketAddr) -> Result<()> {
         let mut stream = TcpStream::connect_timeout(&switch, TIMEOUT)?;
         stream.set_read_timeout(Some(TIMEOUT))?;
         stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n")?;
-        std::io::read_to_string(stream.take(MAX_ANSWER_BYTES))
+        io::read_to_string(stream.take(MAX_ANSWER_BYTES))
     };
     let answer = ask().with_context(|| format!("no switch answers at {switch}"))?;
     let reason = answer.lines().last().unwrap_or("the switch closed the connection");
@@ -91,6 +101,14 @@ fn check(switch: SocketAddr) -> Result<()> {
 }
 
 impl Options {
+    /// A file that cannot be written does not keep BIRD from being told.
+    fn set_route(&self, is_announced: bool) -> Result<()> {
+        let saved = self.state_file.as_deref().map_or(Ok(()), |path| {
+            save(path, is_announced).with_context(|| format!("--state-file: cannot write {}", path.display()))
+        });
+        self.tell_bird(if is_announced { "enable" } else { "disable" }).and(saved)
+    }
+
     fn tell_bird(&self, verb: &str) -> Result<()> {
         let path = self.bird.display();
         let stream = UnixStream::connect(&self.bird)

@@ -135,6 +135,11 @@ fn behind_bird_each_switch_is_restarted_and_no_packet_is_lost() {
 }
 
 #[test]
+fn a_reload_of_bird_neither_withdraws_a_ready_switch_nor_announces_another() {
+    passes("ferry", "bgp-reloads");
+}
+
+#[test]
 fn behind_bird_the_router_leaves_a_failed_switch_within_the_hold_time() {
     passes("ferry", "bgp-faults");
 }
