@@ -62,10 +62,11 @@ tests:
       - series: 'ferry_switch_shed_total{switch="0"}'
         values: &between _ 0 _ 1 _ 2 _ 3 _ 4 _ 5 _ 6 _ 7 _ 8 _ 9 _ 10 _ 11 _ 12
       - {series: 'ferry_switch_packets_total{switch="0"}', values: *between}
+      - {series: 'ferry_worker_core_wait_seconds_total{worker="1.0"}', values: _ 0 _ 50 _ 100 _ 150 _ 200 _ 250 _ 300 _ 350 _ 400 _ 450 _ 500 _ 550 _ 600}
     promql_expr_test:
-      - expr: count(ALERTS{alertname="FerryShedding", alertstate="firing"})
+      - expr: count(ALERTS{alertname=~"FerryShedding|FerryShortOfCores", alertstate="firing"})
         eval_time: 12m
-        exp_samples: [{labels: "{}", value: 1}]
+        exp_samples: [{labels: "{}", value: 2}]
 
   # One drop on an idle switch, a trace of them on a busy one, and one percent.
   - interval: 1m

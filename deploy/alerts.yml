@@ -136,7 +136,7 @@ groups:
           summary: "{{ $value }} paths between nodes are narrower than `mtu`. `ferry status` lists them. Widen them, or lower it."
 
       - alert: FerryShortOfCores
-        expr: rate(ferry_worker_core_wait_seconds_total[1m]) > 0.25 or rate(ferry_switch_core_wait_seconds_total[1m]) > 0.25
+        expr: rate(ferry_worker_core_wait_seconds_total[5m]) > 0.25 or rate(ferry_switch_core_wait_seconds_total[5m]) > 0.25
         for: 5m
         labels: {severity: ticket}
         annotations:
