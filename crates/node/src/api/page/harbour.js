@@ -30,6 +30,9 @@ export function showHarbour({ status, owners: latest, max_flows_per_instance }) 
   frame ||= requestAnimationFrame(draw);
 }
 
+// The page may be stale, and then no overview comes to have the slots drawn again.
+new ResizeObserver(() => (frame ||= requestAnimationFrame(draw))).observe(list);
+
 function showCards({ instances, autoscale }, max_flows) {
   if (instances.map(({ id }) => id).join() !== [...berths.keys()].join()) {
     const old = new Map(berths);

@@ -11,6 +11,8 @@ const STALE_AFTER_MS = 2000;
 // Most operations take less time than it takes to read of them.
 const LINGER_US = 4e6;
 const SHOWN_OPERATIONS = 6;
+// The status has no more than these.
+const SHOWN_TENANTS = 10;
 const PORTS_PER_ADDRESS = 64_000;
 const PROMISED_PAUSE_US = 50_000;
 
@@ -41,16 +43,19 @@ function harms({ discarded }) {
 const sentence = (text) => text[0].toUpperCase() + text.slice(1);
 const toneOf = (problem) => (problem.severity === "critical" ? "bad" : "busy");
 
+function progress(operation) {
+  const { slots_moved, slots_left } = operation;
+  const rest = slots_left === 0 ? "slots moved, and not yet finished" : `of ${count(slots_moved + slots_left)} slots moved`;
+  return `${goal(operation.goal)}: ${count(slots_moved)} ${rest}`;
+}
+
 // The leader says what is wrong. A problem's first clause names it, and the list below has the rest.
 function state({ status, unix_us }) {
   const { operation, instances, problems: [worst] } = status;
   const trouble = worst?.message.split(";")[0];
-  if (worst?.severity === "critical") return [sentence(trouble), "bad"];
-  if (operation && !operation.outcome) {
-    const { slots_moved, slots_left } = operation;
-    const progress = slots_left === 0 ? "slots moved, and not yet finished" : `of ${count(slots_moved + slots_left)} slots moved`;
-    return [`${goal(operation.goal)}: ${count(slots_moved)} ${progress}`, "busy"];
-  }
+  const running = operation && !operation.outcome && progress(operation);
+  if (worst?.severity === "critical") return [sentence(trouble) + (running ? ` · ${running}` : ""), "bad"];
+  if (running) return [running, "busy"];
   if (operation && unix_us - operation.ended_unix_us < LINGER_US) {
     const took = span(operation.ended_unix_us - operation.began_unix_us);
     const [outcome, tone] = ending(operation);
@@ -65,7 +70,14 @@ function state({ status, unix_us }) {
 
 function showProblems({ status: { problems } }) {
   $("#problems").hidden = problems.length === 0;
-  const line = (it) => element("li", { className: toneOf(it), textContent: `${sentence(it.topic)}: ${it.message}` });
+  say("#problems h2", problems.length === 1 ? "One problem" : `${problems.length} problems`);
+  const line = (it) => {
+    const item = element("li", { className: toneOf(it) });
+    // Commands stand between backticks.
+    const parts = `${sentence(it.topic)}: ${it.message}`.split("`");
+    item.append(...parts.map((textContent, n) => (n % 2 === 1 ? element("code", { textContent }) : textContent)));
+    return item;
+  };
   fill("#problems ul", problems.map(line));
 }
 
@@ -131,6 +143,7 @@ function showDiscarded({ status }) {
 
 function showTenants({ status: { tenants } }) {
   $("#tenants").hidden = tenants.length === 0;
+  say("#tenants h2", tenants.length < SHOWN_TENANTS ? "Tenants" : `The ${tenants.length} busiest tenants; ferry tenant list has all`);
   const row = ({ name, vni, ports_used, max_ports, refused }) => {
     const cells = [name, vni, count(ports_used), max_ports === null ? "none" : count(max_ports), count(refused)];
     const line = element("tr");
