@@ -1,10 +1,12 @@
 //! A node's counts by tenant and VIP, from when a packet is counted until [the log has them](ferry_wire::traffic).
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_flows::{Owners, Policy, ends_of};
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
+use ferry_wire::packet::Protocol;
 use ferry_wire::table::RoutingTable;
 use ferry_wire::traffic::{Account, BatchId, Discarded, Ledger, Report};
 use ferry_wire::{Identity, Incarnation, Network, Time};
@@ -44,6 +46,17 @@ impl Accounting {
         let owners = ends.map_or(Owners::new(Some(from), None), |(protocol, _, destination)| {
             policy.owners_of(from, protocol, destination)
         });
+        self.discard_of(owners, ends, reason, refused);
+    }
+
+    /// The same for a packet that is known by its protocol, source and destination.
+    pub fn discard_of(
+        &mut self,
+        owners: Owners,
+        ends: Option<(Protocol, SocketAddr, SocketAddr)>,
+        reason: &'static str,
+        refused: bool,
+    ) {
         let count = self.discards.entry((owners, reason)).or_default();
         *count += 1;
         if let Some((protocol, source, destination)) = ends

@@ -5,6 +5,8 @@
 //!
 //! A move does not wait for the disk. Its final copy takes these packets along, and the destination logs their flows again.
 
+pub mod volumes;
+
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
@@ -14,6 +16,8 @@ use ferry_wire::packet::{Protocol, icmp, ipv4};
 use ferry_wire::survey::Ends;
 use ferry_wire::{SlotId, Time};
 use foldhash::HashMap;
+
+use self::volumes::Volumes;
 
 /// With more than this in all, the flow that has the most is refused.
 const MOST_BYTES: usize = 64 << 20;
@@ -37,6 +41,7 @@ pub struct Unlogged {
     pub notes_read: usize,
     /// The flows that moves have brought, and that are yet to be logged here. It is kept only if it is there.
     pub taken_over: Option<Vec<TakenOver>>,
+    pub volumes: Volumes,
     bytes: usize,
     kept_in_turn: usize,
 }
@@ -99,6 +104,7 @@ impl Unlogged {
     pub fn keep(&mut self, packet: &[u8]) -> bool {
         let number = (!self.is_empty()).then(|| self.ports.get(&public_port(packet)?.into())).flatten();
         let Some(waiting) = number.and_then(|it| self.flows.get_mut(it)) else { return false };
+        self.volumes.note_waiting(&waiting.it.flow, packet);
         waiting.it.packets.push_back(packet.to_vec().into());
         waiting.bytes += packet.len() + OVERHEAD_BYTES;
         self.bytes += packet.len() + OVERHEAD_BYTES;
@@ -132,6 +138,7 @@ impl Unlogged {
             {
                 waiting.bytes -= packet.len() + OVERHEAD_BYTES;
                 self.bytes -= packet.len() + OVERHEAD_BYTES;
+                self.volumes.note_leaving(&waiting.it.flow, &packet);
                 due.push((slot, packet.into_vec()));
             }
             if !waiting.it.packets.is_empty() {

@@ -147,7 +147,10 @@ impl Handler<'_> {
             }
             let Counts { reporter, refused, dropped, accounting, .. } = self.counts;
             let (life, table) = (self.membership.incarnation(), self.membership.table());
-            if let Some(news) = accounting.poll(now, life, table, |ledger| cx.meter.empty_into(ledger)) {
+            let add_volumes = |ledger: &mut _| {
+                egress.unlogged.volumes.collect(&mut cx.meter, &table.config.tenants, ledger)
+            };
+            if let Some(news) = accounting.poll(now, life, table, add_volumes) {
                 self.membership.tell_leader(news);
             }
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {

@@ -63,7 +63,8 @@ impl Worker {
                 }
             }
             let (accounting, table) = (&mut self.counts.accounting, self.membership.table());
-            let add_volumes = |ledger: &mut _| state.cx.meter.empty_into(ledger);
+            let (volumes, meter) = (&mut state.egress.unlogged.volumes, &mut state.cx.meter);
+            let add_volumes = |ledger: &mut _| volumes.collect(meter, &table.config.tenants, ledger);
             if !is_sending
                 && let Some(news) = accounting.last_report(state.me.incarnation, table, add_volumes)
             {

@@ -12,7 +12,7 @@ use ferry_wire::message::UnloggedFlow;
 use ferry_wire::{Network, SlotId, Time};
 
 use super::{Handler, State, Worker};
-use crate::next_hop::unlogged::TakenOver;
+use crate::next_hop::unlogged::{TakenOver, volumes};
 use crate::slots::Slots;
 
 /// A client sends its SYN again after this long, so it would gain little by a longer wait.
@@ -100,9 +100,10 @@ impl Handler<'_> {
         let mut due = egress.unlogged.take_due(|slot| is_held(slots, slot));
         // A destination of format 8 would ignore them. Their lines are in the spool, which is all that its own flows have.
         if self.membership.table().format < FORMAT_9 && source.open_moves() > 0 {
-            for UnloggedFlow { slot, packets, .. } in
+            for UnloggedFlow { slot, flow, packets, .. } in
                 egress.unlogged.take_slots(|slot| source.is_granted(slot))
             {
+                packets.iter().for_each(|packet| egress.unlogged.volumes.note_leaving(&flow, packet));
                 due.extend(packets.into_iter().map(|packet| (slot, packet.into_vec())));
             }
         }
@@ -130,20 +131,29 @@ impl Handler<'_> {
     fn refuse(&mut self, UnloggedFlow { slot, flow, has_ended, packets }: UnloggedFlow) {
         let (State { egress, slots, cx, .. }, counts) = (&mut *self.state, &mut *self.counts);
         let reason = Discard::NatLogStalled.name();
+        let owners =
+            volumes::owners((flow.tenant, flow.from_backend), &self.membership.table().config.tenants);
+        let mut count = |answered: Result<(), &'static str>| {
+            let (fate, reason) = match answered {
+                Ok(()) => (&mut counts.refused, reason),
+                Err(reason) => (&mut counts.dropped, reason),
+            };
+            fate.count(reason);
+            counts.accounting.discard_of(
+                owners,
+                Some((flow.protocol, flow.client, flow.server)),
+                reason,
+                answered.is_ok(),
+            );
+        };
         // The port of a flow that has ended may be another's by now.
         let (SocketAddr::V4(port), false) = (flow.mapping, has_ended) else {
-            return packets.iter().for_each(|_| counts.dropped.count(reason));
+            return packets.iter().for_each(|_| count(Err(reason)));
         };
         slots.change(slot, |flows| {
-            flows.refuse_unlogged(
-                port,
-                packets.into_iter().map(|it| it.into_vec()),
-                cx,
-                |answer| match answer.map_or(Err(reason), |(to, answer)| egress.send(to, slot, answer)) {
-                    Ok(()) => counts.refused.count(reason),
-                    Err(reason) => counts.dropped.count(reason),
-                },
-            )
+            flows.refuse_unlogged(port, packets.into_iter().map(|it| it.into_vec()), cx, |answer| {
+                count(answer.map_or(Err(reason), |(to, answer)| egress.send(to, slot, answer)))
+            })
         });
         self.state.read_port_notes();
     }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use ferry_sim::fault::{Cue, Harm, Site};
 use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Promise, Setup, Violation, ms, us};
-use ferry_wire::api::Outcome;
+use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::tenant::Tenant;
+use ferry_wire::traffic::Counts;
 use ferry_wire::{Side, SlotId};
 
 use crate::script::*;
@@ -114,6 +115,27 @@ fn a_stalled_log_refuses_new_flows_until_its_disk_is_back() {
     assert!(refusals(&mut script, ms(2950)) > 0);
     assert_eq!(script.counter(A, "nat_log_stalled"), 0);
     script.wait(s(3)).end();
+}
+
+#[test]
+fn a_packet_that_waits_is_billed_once_it_has_left_and_never_if_it_is_refused() {
+    for stalls in [false, true] {
+        let mut script = logging(ms(16));
+        script.world.talking = false;
+        let counts = |script: &mut Script| {
+            let ledger = &script.world.cluster().traffic.ledger.0;
+            let sum = |count: fn(&Counts) -> u64| ledger.values().map(count).sum::<u64>();
+            [sum(|it| it.outbound.packets + it.inbound.packets), sum(|it| it.discarded.values().sum())]
+        };
+        let ([billed, _], offered) = (counts(script.wait(s(4))), script.world.traffic.offered.packets);
+        if stalls {
+            [A, B, C].into_iter().for_each(|worker| stall(&mut script, worker, ms(1500)));
+        }
+        open_flows(script.begin(Goal::Scale(2)), ms(100));
+        refusals(&mut script, s(10));
+        let sent = script.world.traffic.offered.packets - offered;
+        assert_eq!(counts(&mut script), if stalls { [billed, sent] } else { [billed + sent, 0] });
+    }
 }
 
 #[test]
