@@ -3,7 +3,7 @@ status = "limit"
 severity = "medium"
 breaks = ["B6", "B16", "D49", "D52"]
 when = "A switch is silent, and ports or room run short or an instance dies."
-effect = "New UDP is refused for up to the router's hold time and a timeout: 44 s for DNS. After a death, a client that tries again is admitted sooner. If the router is slower than the setting says, a live flow can be ended. Both its ends then get an ICMP error. But if its owner has died too, its client can get another port or backend before any error, which is a wrong answer."
+effect = "New UDP is refused for up to the router's hold time and a timeout: 44 s for DNS. After a death, a client that tries again is admitted sooner. If the router is slower than the setting says, a live flow can be ended. Both its ends then get an ICMP error."
 remedy = "Set `timing.router_hold_time` to what your router takes."
 +++
 
@@ -20,11 +20,7 @@ So some bound on the router must be assumed, and a router that breaks it can cos
 What a system can do is to say so. A slot that gives up a UDP flow or an echo sends an ICMP error to both ends, and ends no more flows than it has room to announce. A TCP connection is reset at its next segment.
 An end that ignores the error is treated like any other whose flow has ended.
 
-A successor cannot announce a dead owner's flow, since it does not know of it. It can only refuse the flow's packets, and a router that sends all of those to the frozen switch leaves it none.
-In the first run above, a new socket's first packet is the same as that flow's next. So the successor must refuse every first packet for as long as a dead switch is listed, or trust the router's bound. It trusts the bound, and refuses the waiting packets when the switch wakes.
-
-Now that a successor [admits a client that it has refused](../decisions/refuse-once.md), the first of those two would cost each flow a second and not its life. It was weighed again, and not built. A host that loses power takes a switch and an instance with it,
-and a resolver takes a new port for each try. So until an operator ran `ferry forget`, every lookup in that host's slots would fail, to guard against a router that breaks its setting.
+If the flow's owner has died too, nobody can announce it. That is [slow-router-remap](slow-router-remap.md).
 
 This covers only a switch that fails its health check. One that stays ready behind a partition is [a bug](partition-remap.md).
 

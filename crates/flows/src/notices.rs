@@ -19,7 +19,11 @@ use crate::record::Record;
 const MOST_NOTICES: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default)]
-pub struct Notices(VecDeque<Notice>);
+pub struct Notices {
+    waiting: VecDeque<Notice>,
+    /// How many flows have opened that may have taken the place of a lost one, whose client could not be told.
+    pub(crate) opened_in_doubt: u64,
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Notice {
@@ -33,6 +37,11 @@ struct Notice {
 }
 
 impl Context {
+    /// How many flows a successor has let in though a silent switch may hold their earlier packets.
+    pub fn opened_in_doubt(&self) -> u64 {
+        self.notices.opened_in_doubt
+    }
+
     /// Tells both ends of a flow that it is over.
     pub(crate) fn announce_end(&mut self, slot: SlotId, record: &Record, aliases: &Aliases, cause: Cause) {
         if record.is_closed() {
@@ -52,15 +61,15 @@ impl Context {
                 transport,
             };
             match key.kind.protocol() {
-                _ if self.notices.0.len() >= MOST_NOTICES => {}
+                _ if self.notices.waiting.len() >= MOST_NOTICES => {}
                 Protocol::Tcp => {
-                    self.notices.0.extend(record.tcp.resets(key.way.is_from_client()).map(notice))
+                    self.notices.waiting.extend(record.tcp.resets(key.way.is_from_client()).map(notice))
                 }
-                Protocol::Udp => self.notices.0.push_back(notice(Transport::Udp)),
+                Protocol::Udp => self.notices.waiting.push_back(notice(Transport::Udp)),
                 Protocol::Icmp if key.way.is_from_client() => {
-                    self.notices.0.push_back(notice(Transport::EchoRequest))
+                    self.notices.waiting.push_back(notice(Transport::EchoRequest))
                 }
-                Protocol::Icmp => self.notices.0.push_back(notice(Transport::EchoReply)),
+                Protocol::Icmp => self.notices.waiting.push_back(notice(Transport::EchoReply)),
             }
         }
     }
@@ -72,8 +81,8 @@ impl Context {
     /// Has a client that is opening a connection send its SYN again now, because the tier has kept the answer from it.
     pub(crate) fn prompt_client(&mut self, slot: SlotId, record: &Record, aliases: &Aliases) {
         let key = record.flow.client_key();
-        if self.notices.0.len() < MOST_NOTICES {
-            self.notices.0.push_front(Notice {
+        if self.notices.waiting.len() < MOST_NOTICES {
+            self.notices.waiting.push_front(Notice {
                 slot,
                 way: key.way,
                 network: key.network,
@@ -85,18 +94,19 @@ impl Context {
 
     /// Of how many more UDP flows or echoes both ends can be told.
     pub(crate) fn room_to_announce(&self) -> usize {
-        MOST_NOTICES.saturating_sub(self.notices.0.len()) / 2
+        MOST_NOTICES.saturating_sub(self.notices.waiting.len()) / 2
     }
 
     pub fn has_notices(&self) -> bool {
-        !self.notices.0.is_empty()
+        !self.notices.waiting.is_empty()
     }
 
     /// The next packet that the tier sends of its own accord, with its flow's slot and the network that it is for.
     pub fn take_notice(&mut self) -> Option<(SlotId, Network, Vec<u8>)> {
         loop {
-            let Some(Notice { slot, way, network, sent, transport }) = self.notices.0.pop_front() else {
-                self.notices.0.shrink_to(64);
+            let Some(Notice { slot, way, network, sent, transport }) = self.notices.waiting.pop_front()
+            else {
+                self.notices.waiting.shrink_to(64);
                 return None;
             };
             let Tuple { source, destination } = sent.reversed();

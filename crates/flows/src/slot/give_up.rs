@@ -9,6 +9,7 @@
 //! older than itself.
 //!
 //! A router may be slower than the configuration says, and then such a flow is live after all. So both ends of UDP or an echo are told.
+//! A dead owner's flows cannot be told, so a successor counts each new flow that could be one of those.
 
 use std::cell::Cell;
 
@@ -21,6 +22,7 @@ use super::shares::hurried_handshake_ns;
 use crate::clock::Deadline;
 use crate::context::before;
 use crate::due::Stage;
+use crate::key::Key;
 use crate::record::Record;
 use crate::table::Place;
 use crate::timeouts::{Class, Waits};
@@ -62,6 +64,12 @@ impl Slot {
     #[inline]
     pub(super) fn is_late(&self, now_ns: u64, cx: &Context) -> bool {
         cx.earliest_ns(now_ns) + (cx.age_error.as_nanos() as u64) < self.given_up.at_ns
+    }
+
+    /// Whether a new flow is let in only on the router's word: a silent switch may hold the packets of a lost one with these ends.
+    pub(super) fn opens_in_doubt(&self, key: &Key, class: Class, now_ns: u64, cx: &Context) -> bool {
+        self.given_up.at_ns > 0
+            && self.may_be_orphan(key, class, self.answered_ns.max(cx.watermark_ns(now_ns)), &cx.policy)
     }
 
     /// A late UDP packet or echo may be of an earlier flow with the same addresses. TCP has its sequence numbers for that.

@@ -92,6 +92,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         "markers_sent_total" => {
             "Echo requests sent to next hops, to learn that they are alive or that a move's packets have arrived."
         }
+        "flows_opened_in_doubt_total" => {
+            "UDP flows and pings that a successor let in though a silent switch may hold their earlier packets."
+        }
         "ended_flows_total" => "Flows that the tier ended before they had closed or timed out.",
         "refused_total" => "Packets answered with a reset or an ICMP error.",
         "left_to_switch_total" => "Packets left for their switch to send again.",

@@ -133,6 +133,56 @@ fn the_client_of_a_flow_that_a_slow_router_costs_its_port_is_told() {
     assert!(script.world.checker.has_told_of_end(flow), "it was ended in silence");
 }
 
+/// A flow's owner dies, and the router sends all of its packets to a frozen switch for 45 s. The next comes through another switch.
+fn behind_a_slow_router_and_a_dead_owner(script: &mut Script) {
+    let flow = script.world.traffic.open(SLOT, true, false);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, s(50)).now(&[A], Harm::Crash, ms(10)).wait(ms(10));
+    for _ in 0..45 {
+        talk(script, &[flow], 0);
+        script.wait(s(1));
+    }
+    talk(script, &[flow], 1);
+    script.run_on(s(1));
+}
+
+// Known issue: journal/bugs/slow-router-remap.md
+#[test]
+#[should_panic(expected = "it was remapped")]
+fn a_dead_owners_flow_is_refused_however_slow_the_router_is() {
+    let script = &mut few_ports();
+    behind_a_slow_router_and_a_dead_owner(script);
+    assert_eq!(script.counter(script.servers(SLOT.0)[0], "flows"), 0, "it was remapped");
+}
+
+#[test]
+fn such_a_flow_is_counted_and_shown_in_the_status_and_its_client_is_told_once_the_switch_wakes() {
+    let script = &mut few_ports();
+    let is_shown = |script: &mut Script| {
+        let status = script.world.leaders_status().expect("a coordinator leads");
+        status.problems.iter().any(|it| it.message.contains("router_hold_time"))
+    };
+    behind_a_slow_router_and_a_dead_owner(script);
+    let owner = script.servers(SLOT.0)[0];
+    let counts = |script: &Script| {
+        ["flows_opened_in_doubt_total", "refused_total"].map(|it| script.counter(owner, it))
+    };
+    assert_eq!((counts(script), is_shown(script)), ([1, 0], true));
+    script.run_on(s(8));
+    assert_eq!((counts(script), is_shown(script)), ([1, 45], false));
+    script.world.traffic.open(SLOT, true, false);
+    script.run_on(s(1));
+    assert_eq!(counts(script), [1, 45]);
+}
+
+#[test]
+fn a_dead_switch_alone_puts_no_flow_in_doubt() {
+    let script = &mut few_ports();
+    open_for(script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD), s(45));
+    let problems = script.world.leaders_status().expect("a coordinator leads").problems;
+    assert!(!problems.iter().any(|it| it.message.contains("router_hold_time")));
+    assert_eq!(script.counter(A, "flows_opened_in_doubt_total"), 0);
+}
+
 /// Both ends' packets wait for 50 s. The checker knows of no router here, so it objects to their refusal and to nothing else.
 #[test]
 fn a_packet_that_was_given_up_on_opens_no_flow_even_at_the_slots_next_owner() {
