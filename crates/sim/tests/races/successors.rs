@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_sim::fault::{Cue, Harm, Medium, Severs, Site, Storm, Way};
 use ferry_sim::traffic::{CLIENT, Class, SERVER};
-use ferry_sim::{Detail, Dice, Rings, Setup, Transcript, Violation, World, ms, us};
+use ferry_sim::{Detail, Dice, Rings, Setup, Stop, Transcript, Violation, World, ms, us};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::table::RoutingTable;
 use ferry_wire::{InstanceId, SlotId, SwitchId};
@@ -30,6 +30,35 @@ fn expect_reset(script: &mut Script, flow: usize, switch: u16) {
     let before = refused(script);
     script.world.traffic.talk_through(flow, SERVER, SwitchId(switch));
     assert!(refused(script.wait(ms(50))) > before, "there is no reset\n{}", script.world.transcript);
+}
+
+/// The server sends all the while, at first to a switch that is down. Its client sends long after that switch is back.
+#[test]
+fn a_stream_that_began_behind_a_dead_switch_keeps_its_client_from_being_remapped() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    let flow = script.wait(s(1)).world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(100)).now(&[A], Harm::Crash, FOR_GOOD).now(&SWITCHES[..1], Harm::Crash, s(12));
+    for second in 0..25 {
+        script.wait(s(1)).world.traffic.talk_through(flow, SERVER, SwitchId(u16::from(second >= 10)));
+    }
+    script.wait(ms(100)).world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+    script.wait(ms(100));
+    assert_eq!(script.counter(B, "flows") + script.counter(C, "flows"), 0);
+    script.end();
+}
+
+// Known issue: journal/bugs/quarantine-behind-stalled-disks.md
+#[test]
+#[should_panic(expected = "the quarantine is over")]
+fn a_quarantine_ends_though_a_switch_is_leaving_and_the_witnesses_disks_stall() {
+    let mut script = Script::silent(Setup::plain(1), 0);
+    script.wait(s(1)).now(&[A], Harm::Crash, FOR_GOOD);
+    while script.wait(ms(10)).servers(0).iter().all(|&it| it == A) {}
+    (0..3).for_each(|id| script.world.stall_switch_disk(SwitchId(id), s(10)));
+    script.world.terminate_switch(SwitchId(0), Stop { routed_around_after: ms(10), restart_after: None });
+    script.wait(s(6)).world.traffic.switches = vec![SwitchId(1)];
+    script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(100)).end();
 }
 
 /// Its owner dies just after its last query, and the second time the leader does too. It asks again while its flow would
