@@ -32,4 +32,3 @@ Only the last was built. The others were weighed by reasoning.
 ## What it costs
 
 A restore no longer ends by itself, so a script needs `ferry confirm`. An operator who takes the backup's configuration unread gets all of it, where the merging would have withheld what a survivor knew to have changed hands.
-A switch that restarts twice before the confirmation has overwritten the table on its disk, and only the leader's memory then has it.

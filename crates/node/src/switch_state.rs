@@ -25,7 +25,7 @@ use crate::driver::Remote;
 
 const POSITION: &str = "position";
 const TABLE: &str = "table";
-/// The table of a switch that has left. Only a restore has a use for it.
+/// The table of a switch that has left its tier or its history. Only a tier that takes over from that one has a use for it.
 const FORMER_TABLE: &str = "former-table";
 const RETRY: Duration = Duration::from_millis(250);
 
@@ -91,7 +91,10 @@ impl StateDir {
                 Ok(())
             }),
             Save::Table(None) => {
-                fs::rename(self.path.join(TABLE), self.path.join(FORMER_TABLE)).ok();
+                let has_served = || self.read::<TableFile>(TABLE).is_some_and(|it| it.table.has_served());
+                if !self.path.join(FORMER_TABLE).exists() || has_served() {
+                    fs::rename(self.path.join(TABLE), self.path.join(FORMER_TABLE)).ok();
+                }
                 self.erase(TABLE)
             }
         }
@@ -247,6 +250,20 @@ mod tests {
         for _ in 0..2 {
             dir.write(&Save::Table(None)).unwrap();
             assert_eq!([TABLE, FORMER_TABLE].map(|it| dir.read::<TableFile>(it).is_some()), [false, true]);
+        }
+    }
+
+    #[test]
+    fn a_table_that_never_served_does_not_displace_one_that_did() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = StateDir::open(folder.path()).unwrap();
+        for (tier, epoch, kept) in [(1, 1, 1), (2, 0, 1), (3, 1, 3)] {
+            let mut table = RoutingTable::new(tier, ConfigFile::default().resolve([1, 2]).unwrap());
+            table.slots[0].epoch = ferry_wire::Epoch(epoch);
+            let file = TableFile { table, incarnation: Default::default(), was_leaving: false };
+            dir.write(&Save::Table(Some(file.into()))).unwrap();
+            dir.write(&Save::Table(None)).unwrap();
+            assert_eq!(dir.read::<TableFile>(FORMER_TABLE).unwrap().table.identity.tier, kept);
         }
     }
 

@@ -7,6 +7,7 @@ use std::time::Duration;
 use ferry_protocol::ClusterState;
 use ferry_wire::api::{OldTier, Request};
 use ferry_wire::confirmation::Take;
+use ferry_wire::log::Predecessor;
 use ferry_wire::{NodeId, SwitchId, Time};
 
 use crate::check::Violation;
@@ -42,6 +43,8 @@ impl Disasters {
         } else {
             self.stopped = false;
             self.keep_backups_fresh(world);
+            let backends = Predecessor::reported_from(&world.cluster().table).backend_ports;
+            world.lost_backends.extend(backends);
             world.lose_the_log();
             add_insult(world, lease, dice);
             return dice.spread(ms(1), lease);

@@ -4,6 +4,8 @@
 //! its slots a lease after its switches have joined, so the leader has that long to compare them.
 //!
 //! A tier that was founded anew needs only the ports from which the old one's backends may still answer.
+//!
+//! The switch may restart again before the leader has what it needs. So its disk keeps the last table that served, beside the new one.
 
 mod state;
 
@@ -17,17 +19,22 @@ use crate::Outbox;
 impl Switch {
     /// After [`Self::load`]: the table with which an earlier process left its tier. Nothing is recovered from that.
     pub fn load_former_table(&mut self, table: RoutingTable) {
-        self.former_table.get_or_insert_with(|| FormerTable::new(table).into());
+        if !self.former_tables.iter().any(|later| later.table.has_served()) {
+            self.former_tables.push(FormerTable::new(table));
+        }
     }
 
-    /// Offers the table once the switch has joined, and drops it once nobody needs it. Returns when to call it again.
+    /// Offers the tables once the switch has joined, and drops each once nobody needs it. Returns when to call it again.
     pub(super) fn poll_former_table(&mut self, now: Time, out: &mut Outbox) -> Time {
-        let Some(mut former) = self.former_table.take_if(|_| self.life.is_some()) else { return Time::NEVER };
-        if !former.matters_to(self.membership.table()) {
-            return Time::NEVER;
+        let (membership, mut wake) = (&self.membership, Time::NEVER);
+        if self.life.is_some() {
+            self.former_tables.retain_mut(|former| {
+                let is_needed = former.matters_to(membership.table());
+                let due = if is_needed { former.poll(now, membership, out) } else { Time::NEVER };
+                wake = wake.min(due);
+                due != Time::NEVER
+            });
         }
-        let wake = former.poll(now, &self.membership, out);
-        self.former_table = (wake != Time::NEVER).then_some(former);
         wake
     }
 }

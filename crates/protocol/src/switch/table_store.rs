@@ -89,6 +89,8 @@ impl TableStore {
         wanted: Option<(&RoutingTable, Incarnation)>,
         out: &mut Outbox,
     ) -> Time {
+        // Another history's table is put aside first, and not overwritten.
+        let wanted = wanted.filter(|(table, _)| self.synced.is_none_or(|it| it.0 == table.identity));
         let next = wanted.and_then(|(table, incarnation)| contents(table, incarnation));
         let is_written = next == self.synced && (next.is_none() || self.wrote_leaving == self.was_leaving);
         if is_written || self.writing.is_some() {

@@ -18,6 +18,7 @@ use crate::transcript::Detail;
 pub struct Files {
     pub position: Option<PositionFile>,
     pub table: Option<TableFile>,
+    pub former_table: Option<TableFile>,
 }
 
 #[derive(Default)]
@@ -39,7 +40,12 @@ impl Disk {
         match *save {
             Save::Position(file) => self.files.position = Some(file),
             Save::Probe(_) => {}
-            Save::Table(ref file) => self.files.table = file.as_deref().cloned(),
+            Save::Table(Some(ref file)) => self.files.table = Some(TableFile::clone(file)),
+            Save::Table(None) => {
+                let Files { table, former_table, .. } = &mut self.files;
+                let aside = table.take().filter(|it| former_table.is_none() || it.table.has_served());
+                *former_table = aside.or(former_table.take());
+            }
         }
     }
 }

@@ -2,8 +2,9 @@
 
 use ferry_protocol::ClusterState;
 use ferry_wire::api::{OldTier, Request};
-use ferry_wire::confirmation::Confirmation;
+use ferry_wire::confirmation::{Confirmation, FormerBackend};
 use ferry_wire::log::Predecessor;
+use ferry_wire::tenant::DEFAULT_NAME;
 use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId, Time};
 
 use super::node::Input;
@@ -53,9 +54,31 @@ impl World {
             self.confirm_for_the_missing();
         }
         for take in self.prompt_confirmations.clone().into_iter().filter(|_| takes_over) {
-            let confirmation = Confirmation { take: Some(take), ..Confirmation::default() };
+            let former_backends = self.backends_to_name();
+            let confirmation = Confirmation { take: Some(take), former_backends, ..Confirmation::default() };
             self.request(self.leader(), Request::Confirm { confirmation, key: None });
         }
+    }
+
+    /// An operator is to name every former backend. This one leaves it to the tier to find those that every running switch has on its disk.
+    fn backends_to_name(&self) -> Vec<FormerBackend> {
+        let table = &self.cluster().table;
+        if self.lost_backends.is_empty() || table.has_served() {
+            return Vec::new();
+        }
+        let ports = |table| Predecessor::reported_from(table).backend_ports;
+        let running = self.nodes.iter().filter(|it| Site::Node(it.id).is_switch() && it.process.is_some());
+        let on_disks = running.map(|node| {
+            let (file, former) = (node.disk.files.table.as_ref(), node.disk.files.former_table.as_ref());
+            file.filter(|it| it.table.has_served()).or(former).map(|it| ports(&it.table)).unwrap_or_default()
+        });
+        let on_all_disks = on_disks.reduce(|all, one| &all & &one).unwrap_or_default();
+        let lacked = &(&self.lost_backends - &ports(table)) - &on_all_disks;
+        let has_tenant = |name: &Option<String>| {
+            name.as_deref().is_some_and(|it| it == DEFAULT_NAME || table.config.tenants.get(it).is_some())
+        };
+        let lacked = lacked.into_iter().filter(|it| has_tenant(&it.0));
+        lacked.map(|(tenant, address)| FormerBackend { tenant, address }).collect()
     }
 
     /// Lets a log that has restarted with its witnesses go on without the nodes that will never run again or live in

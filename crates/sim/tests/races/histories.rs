@@ -482,6 +482,16 @@ fn a_recovered_switch_stays_though_it_is_cut_off_from_its_workers_for_three_seco
 
 #[test]
 fn a_new_tier_takes_the_old_backends_ports_from_the_switches_disks() {
+    keeps_a_backends_port_after_foundings(1);
+}
+
+/// The switches have joined a tier that never served, and restarted with its table, which lacks the backend.
+#[test]
+fn so_does_a_third_tier_if_the_second_never_served() {
+    keeps_a_backends_port_after_foundings(3);
+}
+
+fn keeps_a_backends_port_after_foundings(foundings: usize) {
     let mut script = Script::new();
     let nodes = all_but(&script, &[]);
     script.configure(|config| {
@@ -489,7 +499,24 @@ fn a_new_tier_takes_the_old_backends_ports_from_the_switches_disks() {
         let vip = Vip::new(([198, 51, 100, 99], 5060).into(), backends);
         config.vips.push(Vip { tenant: Some("default".into()), ..vip });
     });
-    script.wait(s(3)).lose_the_log().restart(&nodes).skip(s(1)).init(OldTier::Stopped);
+    script.wait(s(3));
+    for later in (0..foundings).rev() {
+        script.lose_the_log().restart(&nodes).skip(s(1));
+        if later > 0 {
+            // The leader's word reaches the switches, and they restart before their offers reach the log.
+            script.world.init(&script.world.setup.config.clone(), OldTier::Stopped);
+            while !(0..3).any(|id| {
+                script
+                    .world
+                    .copy_switch_disk(SwitchId(id))
+                    .table
+                    .is_some_and(|it| Some(it.table.identity) == script.world.identity())
+            }) {
+                script.wait(ms(1));
+            }
+        }
+    }
+    script.init(OldTier::Stopped);
     script.wait(s(1)).begin(Goal::Scale(2)).takes_over(s(8));
     assert!(script.world.cluster().table.steered_ports().any(|(port, ..)| port.1.port() == 5060));
     script.end();

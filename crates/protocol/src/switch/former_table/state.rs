@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_wire::log::Predecessor;
 use ferry_wire::message::{Introduction, Message, Order, Report};
 use ferry_wire::table::RoutingTable;
-use ferry_wire::{CoordinatorId, Epoch, NodeId, Time};
+use ferry_wire::{CoordinatorId, NodeId, Time};
 
 use crate::Outbox;
 use crate::membership::Membership;
@@ -27,7 +27,7 @@ impl FormerTable {
 
     /// Whether a tier that has this table may need it.
     pub(super) fn matters_to(&self, present: &RoutingTable) -> bool {
-        present.identity != self.table.identity && present.slots.iter().all(|slot| slot.epoch == Epoch(0))
+        present.identity != self.table.identity && !present.has_served()
     }
 
     pub fn handle_order(&mut self, from: CoordinatorId, order: &Order) {
