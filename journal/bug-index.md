@@ -56,6 +56,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [half-forgotten](bugs/half-forgotten.md): after a restore, `ferry forget` succeeds and leaves a dead switch listed
 - [large-restore](bugs/large-restore.md): a large backup took in no later address
 - [old-backups](bugs/old-backups.md): a backup of an earlier format cannot be restored, and the runbook's upgrade across formats ends every connection
+- [overwritten-former-table](bugs/overwritten-former-table.md): a switch that restarted twice forgot the lost tier's backends
 - [own-etcd-restore](bugs/own-etcd-restore.md): a restore's own record was too large for etcd, and no coordinator led
 - [recovered-into-lost-tier](bugs/recovered-into-lost-tier.md): a switch that was restarted before the last old instance blocks the new tier
 - [recovered-switch-leaves](bugs/recovered-switch-leaves.md): a recovered switch takes a partition for the end of its tier
@@ -173,6 +174,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [mute-leader](bugs/mute-leader.md): a leader that nobody hears names heirs, and they never serve
 - [named-side-many](bugs/named-side-many.md) (**open**): 64 mute next hops hide that an instance has lost a whole side
 - [needless-fence](bugs/needless-fence.md): a worker lost its flows though no other had a lease
+- [quarantine-behind-stalled-disks](bugs/quarantine-behind-stalled-disks.md) (**open**): a quarantine outlasts its timeout while a switch leaves and the witnesses' disks stall
 - [relay-fills](bugs/relay-fills.md): each retry of a scale left more slots with the same relay
 - [second-blip](bugs/second-blip.md): two cuts of 1.5 s in a row cost an instance its flows
 - [slow-disks](bugs/slow-disks.md): slow disks keep successors from the nodes, and leaders change twice a second
@@ -442,6 +444,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lost-release](bugs/lost-release.md) (**open**): a released slot waits for the log if its destination cannot hear the source
 - [partition-remap](bugs/partition-remap.md): a worker gave up on a switch that stayed ready across a partition
 - [replaced-recovery](bugs/replaced-recovery.md) (**open**): a switch recovers a life that the log has already replaced
+- [slow-router-remap](bugs/slow-router-remap.md) (**requirement**): behind a router that breaks its setting, a dead owner's flow can be remapped
 - [stale-join](bugs/stale-join.md): a switch that joins by a late table keeps packets for a worker that has left
 - [unerased-table](bugs/unerased-table.md): a switch that cannot erase its table does not join
 
