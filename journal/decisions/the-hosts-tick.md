@@ -97,6 +97,18 @@ of full segments. It now goes by the size of the last pass's packets.
 In two pairs on four idle cores, one stream got 1.11 and 1.12 Gbit/s at 1ebdd369, and 1.70 and 1.66 at 9e4a0844, with 58 packets a turn. The kernel's NAT got 1.56. The second build also has other changes to the packet path.
 An idle ping was not worked on, and did not improve: 199 and 183 µs before, and 219 and 261 after, against the kernel's 38.
 
+At 0c27ffd5, with a stale profile, on three idle cores of family 26 that also ran the hosts, one run each:
+
+| | kernel | rings | UDP |
+| --- | --- | --- | --- |
+| one stream, Gbit/s | 1.83 | 1.51, and 1.37 under `perf` | 1.02, and 1.41 under `perf`, where ad4df48b got 1.41 |
+| median ping when idle, µs | 37 | 274 | 348 |
+| the same beside 30,000 packets a second | 29 | 288 | 407 |
+
+So both aims are missed: the kernel's throughput, and at most 250 µs more than its delay. The stream's worker is busy for 72% of the time, at 5.6 µs a packet.
+Two thirds of that is in `sendmmsg`, which in this rig also runs the bridge and the server's TCP. A worker that never napped would carry about 1.9 Gbit/s, so the next thing to try is a shorter tick for a worker with few links.
+That was not tried. A ping wakes four sleeping threads, and `FERRY_CORES` is the way to avoid that.
+
 ## Wrong guesses
 
 - **That windows need a floor.** With none, the run was no worse than with 512 packets: 62 ms against 80.
