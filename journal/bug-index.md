@@ -466,6 +466,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## The NAT log
 
+- [billed-before-logged](bugs/billed-before-logged.md): a tenant was billed for packets that waited for the NAT log and never left
 - [lost-found](bugs/lost-found.md): one unreadable folder stops `ferry prune` and `ferry who`
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**requirement**): an upgraded instance refuses new flows while its NAT log's disk stalls
 - [nat-log-outage](bugs/nat-log-outage.md): a power cut or a very long stall loses NAT log lines
@@ -510,6 +511,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## The edge
 
 - [big-tcp](bugs/big-tcp.md): packets of over 64 KiB were dropped
+- [bird-reload](bugs/bird-reload.md): reloading BIRD withdrew a ready switch's route
 - [clock-set-back](bugs/clock-set-back.md): a wall clock that was set back made the packets in a switch's socket seem younger
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
