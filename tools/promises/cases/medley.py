@@ -151,7 +151,7 @@ def deaths(env: dict[str, str]) -> None:
         judge(t, crowd, lossy, [(first, math.inf)], [(first - 1, math.inf)])
 
 
-@case("medley:power", "B4 B6 B7 B11", 50)
+@case("medley:power", "B4 B6 B7 B11 N138", 50)
 def power() -> None:
     """In mid-move the log, the coordinators and the switches lose power, twice. They return in any order, with no operator."""
     dice, lossy = random.Random(SEED), []
@@ -200,7 +200,7 @@ def restore() -> None:
         crowd.expect_none("connections refused", late, [(confirmed - 1, served + 4)])
 
 
-@case("medley:scheduler", "B1 B6 B8 B9", 40)
+@case("medley:scheduler", "B1 B6 B8 B9 N134", 40)
 def scheduler() -> None:
     """The nodes share their cores through `ferry scheduler`, which is frozen, killed and started again."""
     t = tier(NAT_LOG | {"FERRY_SCHEDULER": "medley"})
@@ -312,7 +312,7 @@ def bundles() -> None:
         judge(t, crowd, [], [], [])
 
 
-@case("medley:ids", "B1 B4 B8", 40)
+@case("medley:ids", "B1 B4 B8 N135", 40)
 def ids() -> None:
     """Eight instances with no id start while the coordinators are killed in turn. They are filled, and two restart."""
     with tier(NAT_LOG) as t:
@@ -396,7 +396,7 @@ def counted(t: Tier) -> collections.Counter[tuple[str, str, str]]:
     return counts
 
 
-@case("medley:accounts", "B6 B8", 45)
+@case("medley:accounts", "B6 B8 N132 N133", 45)
 def accounts() -> None:
     """Every node restarts in turn amid rescales. The totals never fall and end exact, and traces are right and harmless."""
 

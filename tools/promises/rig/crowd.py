@@ -20,7 +20,6 @@ from .verdicts import expect, note, require
 Address = tuple[str, int]
 Way = tuple[int, Address, Address]  # a packet's VNI, source and destination
 TAG, MAGIC = struct.Struct("!4sII"), b"\xfd\x0cFy"  # an experimental option, of 12 bytes
-GAP = 0.25  # between a client's packets
 CLIENT = -1  # among the packets that are due, in place of the way on which a server sends
 
 
@@ -35,6 +34,7 @@ class Kind:
     exit: int = OUTSIDE
     protocols: tuple[int, ...] = (TCP, UDP)
     lives: tuple[float, ...] = (0, 0, 0, 0, 0, 0, 1, 1, 3, 12)
+    gap: float = 0.25  # between a client's packets
 
 
 @dataclasses.dataclass
@@ -164,7 +164,7 @@ class Crowd:
             return self.send(flow, way, SYN)
         self.send(flow, way, FIN | ACK if has_ended else ACK)
         if not has_ended:
-            heapq.heappush(self.due, (now + GAP, flow.number, CLIENT))
+            heapq.heappush(self.due, (now + flow.kind.gap, flow.number, CLIENT))
 
     def replay(self, flow: Flow, way: int) -> None:
         self.send(flow, reversed_way(flow.ways[way][0]), ACK, is_answer=True, is_replay=True)
