@@ -2,6 +2,7 @@
 //! senders' first. A slot sheds no more for being moved.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::Ipv4Addr;
 use std::time::Duration;
 
 use ferry_wire::event::Event;
@@ -10,7 +11,7 @@ use ferry_wire::{Epoch, NodeId, SlotId, SwitchId, Time, WorkerId};
 
 use super::{Checker, Promise};
 use crate::ms;
-use crate::traffic::{CLIENT, Sent};
+use crate::traffic::{CLIENT, Flow, Sent};
 use crate::world::node::Counters;
 
 const LEAST_WAIT: Duration = ms(50);
@@ -20,6 +21,8 @@ const MOMENT: Duration = ms(5);
 const SPELL: Duration = ms(100);
 const HEAVY_FROM: f64 = 1.0 / 4.0;
 const LIGHT_UP_TO: f64 = 1.0 / 32.0;
+/// A party that has this share of a link's packets in a spell, the backends' apart, may have a queue of its own as a flood.
+const FLOOD_FROM: f64 = 2.0 / 3.0;
 /// Chance gives an excess of this many standard deviations once in a billion runs.
 const BEYOND_CHANCE: f64 = 6.0;
 
@@ -28,12 +31,23 @@ type When = (u64, SwitchId, WorkerId);
 /// The number of its flow, its slot, and [`Counted::is_moving`].
 type Client = (usize, SlotId, Option<bool>);
 
+/// Those whose packets a switch may take for one flood, and then sheds before all others.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Party {
+    Vip(Ipv4Addr),
+    Tenant(usize),
+}
+
 #[derive(Default)]
 pub struct Shedding {
     /// For each moment of each link, the packets of each client.
     moments: BTreeMap<When, BTreeMap<Client, Share>>,
     /// For each spell of each link, how many packets each client sent, and under None how many all senders did.
     spells: BTreeMap<(When, Option<usize>), f64>,
+    /// The same for each party, and under None for all senders but the backends.
+    party_spells: BTreeMap<(When, Option<Party>), f64>,
+    /// The party of each client that has one.
+    parties: BTreeMap<usize, Party>,
     /// For each switch and client, the moment in which each of its packets was read.
     reads: BTreeMap<(SwitchId, usize), Vec<u64>>,
     /// The moments in which a packet was read that was shed amid a fault.
@@ -70,6 +84,13 @@ fn client_of(sent: &Sent) -> Option<usize> {
     (sent.from == CLIENT && !sent.opens()).then_some(sent.flow.number)
 }
 
+fn party_of(sent: &Sent) -> Option<Party> {
+    let Flow { nat, tenant, target, .. } = sent.flow;
+    let party =
+        if nat { (tenant > 0).then_some(Party::Tenant(tenant)) } else { Some(Party::Vip(*target.ip())) };
+    party.filter(|_| sent.from == CLIENT)
+}
+
 impl Shedding {
     /// A packet counts for the time at which its switch read it, whenever it is shed.
     fn share(&mut self, read_at: Time, sent: &Sent, counted: Counted) -> Option<&mut Share> {
@@ -95,7 +116,22 @@ impl Shedding {
         for sender in [None].into_iter().chain(client_of(sent).map(Some)) {
             *self.spells.entry((spell, sender)).or_default() += 1.0;
         }
+        if sent.from == CLIENT || sent.flow.nat {
+            *self.party_spells.entry((spell, None)).or_default() += 1.0;
+        }
+        if let Some(party) = party_of(sent) {
+            *self.party_spells.entry((spell, Some(party))).or_default() += 1.0;
+            self.parties.insert(sent.flow.number, party);
+        }
         self.share(now, sent, counted).into_iter().for_each(|share| share.offered += 1.0);
+    }
+
+    /// Whether this client's party has the share of a flood in one spell of a link.
+    fn is_in_flood(&self, flow: usize, spell: When) -> bool {
+        let packets = |party| self.party_spells.get(&(spell, party)).copied().unwrap_or_default();
+        self.parties
+            .get(&flow)
+            .is_some_and(|&party| packets(Some(party)) >= FLOOD_FROM * packets(None).max(1.0))
     }
 
     /// For each moment of each link, its clients. Those whose slots went on to other links before the moment's last packet
@@ -122,6 +158,9 @@ impl Shedding {
                     most,
                     packets: packets as u32,
                     is_moving,
+                    is_in_flood: [at, at + SPELL]
+                        .iter()
+                        .any(|&at| self.is_in_flood(flow, (count_of(SPELL, at), switch, worker))),
                     share,
                 });
             }
@@ -139,6 +178,8 @@ struct Weighed {
     /// How many packets it had in the queue while those of the moment waited there.
     packets: u32,
     is_moving: Option<bool>,
+    /// In that spell or the next.
+    is_in_flood: bool,
     share: Share,
 }
 
@@ -148,6 +189,16 @@ fn sum_of(clients: &[Weighed], counts: impl Fn(&Weighed) -> bool) -> Share {
         offered: sum.offered + it.offered,
         shed: sum.shed + it.shed,
     })
+}
+
+/// By how many packets moving clients have lost more than staying ones, if chance cannot explain that. Those who share a
+/// flood's queue lose more whether they move or stay, so they are compared with each other.
+fn excess_of_moving<G: Iterator<Item = Vec<Weighed>>>(groups: impl Fn() -> G) -> Option<f64> {
+    let by_queue =
+        |clients: Vec<Weighed>| <[Vec<_>; 2]>::from(clients.into_iter().partition(|it| it.is_in_flood));
+    [staying_and_moving, next_in_weight]
+        .into_iter()
+        .find_map(|pairs| excess(groups().flat_map(by_queue).flat_map(pairs), 1))
 }
 
 /// Pairs of staying and moving clients that are within a factor of two in weight. A heavier sender is rightly shed more, so
@@ -260,9 +311,7 @@ impl Checker {
     }
 
     pub(super) fn judge_shares(&mut self) {
-        let of_moving = [staying_and_moving, next_in_weight]
-            .into_iter()
-            .find_map(|pairs| excess(self.shedding.weighed().flat_map(|(_, clients)| pairs(clients)), 1));
+        let of_moving = excess_of_moving(|| self.shedding.weighed().map(|(_, clients)| clients));
         // The backlog of a fault may be shed whole, but even then light senders lose no more than heavy ones.
         let of_light = [(false, 2), (true, 1)].into_iter().find_map(|(is_disturbed, power)| {
             let alike = self
@@ -327,6 +376,7 @@ mod tests {
                         most: weight,
                         packets: packets + n / 2 % 7,
                         is_moving: Some(is_moving),
+                        is_in_flood: false,
                         share,
                     }
                 };
@@ -344,11 +394,41 @@ mod tests {
                 let (packets, is_moving) = (32 + n / 2 + n % 2 * 14, n.is_multiple_of(2));
                 let shed = if is_moving && packets > 50 { shed_if_heavier } else { 5.0 };
                 let share = Share { offered: 10.0, shed };
-                Weighed { least: 0.01, most: 0.02, packets, is_moving: Some(is_moving), share }
+                Weighed {
+                    least: 0.01,
+                    most: 0.02,
+                    packets,
+                    is_moving: Some(is_moving),
+                    is_in_flood: false,
+                    share,
+                }
             };
             excess((0..200).flat_map(|_| next_in_weight((0..64).map(client).collect())), 1).is_some()
         };
         assert_eq!([5.0, 6.0].map(is_noticed), [false, true]);
+    }
+
+    /// Most of a flood's fellows are moving, and most of the others are staying.
+    #[test]
+    fn so_is_one_in_either_queue_beside_a_flood_but_not_the_difference_between_the_queues() {
+        let is_noticed = |more_if_moving: [f64; 2]| {
+            let client = |n: u32| {
+                let is_in_flood = n < 32;
+                let is_moving = n.is_multiple_of(4) != is_in_flood;
+                let more = if is_moving { more_if_moving[usize::from(is_in_flood)] } else { 0.0 };
+                let share = Share { offered: 10.0, shed: more + if is_in_flood { 8.0 } else { 1.0 } };
+                Weighed {
+                    least: 0.01,
+                    most: 0.02,
+                    packets: 20,
+                    is_moving: Some(is_moving),
+                    is_in_flood,
+                    share,
+                }
+            };
+            excess_of_moving(|| (0..200).map(|_| (0..64).map(client).collect())).is_some()
+        };
+        assert_eq!([[0.0, 0.0], [1.0, 0.0], [0.0, 1.0]].map(is_noticed), [false, true, true]);
     }
 
     #[test]
