@@ -433,6 +433,30 @@ fn nor_does_one_that_has_waited_for_a_frozen_switch() {
     }
 }
 
+/// It still has news, of the packet that it acknowledges.
+#[test]
+fn an_ack_that_a_later_one_has_overtaken_sheds_nothing() {
+    let sheds = [false, true].map(|is_overtaken| {
+        let mut worker = SlowWorker::new();
+        assert_eq!(worker.run(400, 50, Some(Load::Behind)), 0);
+        let next_ack = |worker: &mut SlowWorker, load| {
+            let (from, bundle) = worker.unread.pop_front().unwrap();
+            (from, acknowledge(&bundle, Some(Admit { window: 200, load }), Duration::ZERO, u128::MAX).1)
+        };
+        // The larger window puts several datagrams on their way.
+        let (from, ack) = next_ack(&mut worker, Load::Behind);
+        worker.bench.switch.handle_datagram(worker.bench.now, from, &ack);
+        worker.run(1, 0, None);
+        let (_, late) = next_ack(&mut worker, Load::Overloaded);
+        if is_overtaken {
+            worker.run(1, 0, Some(Load::Behind));
+        }
+        worker.bench.switch.handle_datagram(worker.bench.now, from, &late);
+        worker.run(1, 0, None) > 0
+    });
+    assert_eq!(sheds, [true, false]);
+}
+
 #[test]
 fn a_late_copy_of_an_ack_sheds_nothing() {
     let mut worker = SlowWorker::new();

@@ -71,8 +71,13 @@ impl Link {
                 self.fitness.note(LinkFault::Reordering);
             }
         }
+        // An ack that has been overtaken tells of a load that the worker may no longer have.
+        let is_overtaken = mark < self.echoed;
+        if mark <= self.mark {
+            self.echoed = self.echoed.max(mark);
+        }
         // Only a new mark ends a silence. Any other ack may have been on its way since before its worker died.
-        if is_new || has_news && !was_silent {
+        if is_new || has_news && !was_silent && !is_overtaken {
             self.handle_admit(now, admit);
             if timing.is_large && !self.has_ring() {
                 self.admission.allow_for_acks(timing.busy_ack_delay / 2);
