@@ -229,7 +229,7 @@ impl Lanes {
     pub fn end(&mut self) {
         if self.flood.take().is_some() {
             self.ordinary.merge(std::mem::take(&mut self.flooded));
-            (self.overtaken_until, self.vote) = (self.latest, Vote::default());
+            (self.overtaken_until, self.vote, self.syn_lead) = (self.latest, Vote::default(), 0);
         }
     }
 
@@ -374,6 +374,16 @@ mod tests {
             assert!(it.slot == SlotId(n) && (n >= 3000 || it.arrived_at < lanes.overtaken_until()));
             lanes.ordinary.pop();
         }
+    }
+
+    #[test]
+    fn the_syns_that_were_shed_in_one_flood_say_nothing_of_the_next() {
+        let mut lanes = Lanes::default();
+        offer(&mut lanes, 0..100, |_| (Network::OUTSIDE, 1));
+        lanes.note_shed(Time::ZERO, 1000, 10);
+        assert!(lanes.sheds_mostly_syns());
+        offer(&mut lanes, 100..300, |_| (Network::OUTSIDE, 2));
+        assert!(lanes.flooded.packets() == 200 && !lanes.sheds_mostly_syns());
     }
 
     #[test]
