@@ -1,30 +1,31 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D41"]
-harm = "delay"
-summary = "In a large tier, the last packets of a steep overload can take 250 ms."
-when = "A worker with hundreds of switches is offered many times what it carries, and that traffic stops at once."
-effect = "The last packets that still wait take 230 to 251 ms, where the others took 165. They are delivered."
-remedy = "None is needed."
+status = "mended"
 +++
 
-# surge-tail: the last packets of a steep overload are late in a large tier
+# surge-tail: the last packets of a steep overload were late in a large tier
 
 ## How it showed
-`a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms` failed at c375add7, with 239 ms and 200 switches, and has since passed or failed with each change that redrew it.
-At 53ae5e08, with the step put off by up to 47 ms, four runs of eight took 234 to 245 ms and the others 162 to 168. So that race passes only by its timing.
-It is older than the [gradual windows](../decisions/rescue.md): without those, four runs took 185, 199, 200 and 231 ms.
+`a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms` failed at c375add7, with 239 ms and 200 switches, and then passed or failed with each change that redrew it.
+At 53ae5e08, with the step put off by up to 47 ms, four runs of eight took 234 to 245 ms and the others 162 to 168.
 
 ## Cause
-A link sheds only on an acknowledgement, and here it has one each 30 ms. So as the overload ends, each link may be left with up to 30 packets that are about to pass their deadline.
-The worker has by then run out of packets once, and says that it has time to spare, so those are no longer shed. Together they are over 100 ms of its work.
-In the trace of one link, 18 packets waited behind a window of one, and left one each 16 ms until the window grew.
+A switch tells a worker of its queue only with a packet. As the overload ended, many links shed all that they had left, so they sent no packet, and their claims to the worker's time stood for 100 ms more.
+Half of the windows went to those empty links, and the others had a window of one or two. The worker ran out of packets, and said that it had time to spare. So what still waited was no longer shed, and left at one packet for each acknowledgement.
+
+It was first put down to links that take one acknowledgement of an idle worker for a rest of 20 ms. Counting the rest from that acknowledgement changed none of the eight runs.
 
 ## Fix
-None. To shed them would lose packets for a worker that has time for them.
+- A link with nothing outstanding does not shed its last packet. That packet tells the worker that the queue is gone.
+- A worker with time to spare drops a claim that is over 30 ms old. That covers links which had packets outstanding.
 
-It was first put down to links that take one acknowledgement of an idle worker for a rest of 20 ms, and so forget the overload. Counting the rest from that acknowledgement changed none of the eight runs.
+| with 200 switches | the first race | the worst of the second race's first twelve moments |
+| --- | --- | --- |
+| the second rule alone | 169 ms | 225 ms |
+| both, where any link with room keeps one packet | not measured | 176 ms |
+| both, where it keeps all that its window has room for | not measured | 176 ms |
+
+The rule that landed is the narrowest, and passes at all 24 moments. A link with packets outstanding may have room in its window and none for a flood, whose last packet could then be neither sent nor shed.
+The first rule was not tried alone.
 
 ## Tests
-Expected to fail: `nor_does_one_that_begins_at_another_moment` in `crates/sim/tests/races/overload/bounds.rs`.
+`a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms` and `nor_does_one_that_begins_at_another_moment` in `crates/sim/tests/races/overload/bounds.rs`.

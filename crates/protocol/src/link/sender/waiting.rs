@@ -82,7 +82,7 @@ impl Link {
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            let spared = self.admission.shed(now, store_used, &mut shed);
+            let spared = self.admission.shed(now, (store_used, self.queued_packets), &mut shed);
             let with_room = self.lane_with_room(now);
             let Some(lane) = with_room.or(spared) else { return };
             self.admit_oldest(lane, with_room.is_some(), &mut number, timing);

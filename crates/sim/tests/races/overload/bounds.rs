@@ -24,9 +24,7 @@ fn a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms(
 }
 
 /// Always on datagrams.
-// Known issue: journal/bugs/surge-tail.md
 #[test]
-#[should_panic(expected = "the last packets of the overload took")]
 fn nor_does_one_that_begins_at_another_moment() {
     for after in (507..650).step_by(6).map(ms) {
         let mut setup = setup();
