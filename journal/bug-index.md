@@ -327,6 +327,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [over-limit](bugs/over-limit.md) (**open**): a VIP whose `max_flows` is below the number of slots exceeds it, and refuses early
 - [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [overloaded-hold](bugs/overloaded-hold.md): a hold that waits out its deadline in an overload delays packets by over 250 ms
+- [overtaken-word](bugs/overtaken-word.md): a switch shed on an acknowledgement that later ones had overtaken
 - [own-ports-count-as-shared](bugs/own-ports-count-as-shared.md): one tenant's own ports made the shared ones seem short
 - [parked-heavy-sender](bugs/parked-heavy-sender.md): light senders are shed while a heavy sender's slot is parked
 - [port-scan](bugs/port-scan.md) (**limit**): one tenant with 5,000 packets a second took every public port
@@ -354,7 +355,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stall-sheds](bugs/stall-sheds.md) (**open**): after a stall, packets are shed that the worker could carry
 - [stalling-switch](bugs/stalling-switch.md): a switch that keeps stalling sheds next to nothing
 - [stalls-break-bound](bugs/stalls-break-bound.md) (**open**): stalls that keep coming delay packets by over 250 ms
-- [surge-tail](bugs/surge-tail.md) (**open**): the last packets of a steep overload are late in a large tier
+- [starved-answers](bugs/starved-answers.md): open flows were shed in a queue that new connections had flooded
+- [surge-tail](bugs/surge-tail.md): the last packets of a steep overload were late in a large tier
 - [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
 - [tenants-shed-first](bugs/tenants-shed-first.md) (**open**): tenants are shed before a forged flood from outside
 - [uneven-shedding](bugs/uneven-shedding.md): a run reports that moving slots shed more than the others
