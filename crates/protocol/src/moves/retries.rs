@@ -4,6 +4,8 @@
 //! neither, so the move is aborted, and the leader tries again at a slower pace. But the next hop may be a tenant's host,
 //! and must not block a drain. So after [`PATIENCE`] the source gives up on it, and releases without its answer.
 //!
+//! If the answers come after all, the source tells the leader, since the slower pace would then gain nothing.
+//!
 //! A next hop that is dead is worth no retry, but one that only this worker's path has stalled towards is. The source
 //! cannot tell these apart. So it asks the destination, which has a path of its own, to call the next hop.
 
@@ -11,8 +13,9 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::Move;
-use ferry_wire::message::Transfer;
+use ferry_wire::message::{News, Transfer};
 use ferry_wire::{Epoch, Owner, Time};
 
 use super::Party;
@@ -40,6 +43,8 @@ const GIVE_UP_FOR: Duration = Duration::from_secs(10);
 const QUIET_AFTER: Duration = Duration::from_millis(200);
 /// and this often.
 const CALL_EVERY: Duration = Duration::from_millis(100);
+/// An answer that is later than this says nothing of the pace that the operation has by then.
+const AWAIT_LATE_FOR: Duration = Duration::from_secs(1);
 
 /// The source's side.
 #[derive(Default)]
@@ -52,6 +57,8 @@ pub struct Retries {
     /// The next hops that those tries were for. The silence of another has yet to be looked into.
     retried: BTreeSet<SocketAddr>,
     inquiry: Option<Inquiry>,
+    /// Each move that has lately been aborted, until when its answers are awaited, and the pings that lacked them.
+    awaited: Vec<(Epoch, Time, Vec<Pending>)>,
     overloaded_until: Time,
     stalled_until: Time,
 }
@@ -101,6 +108,9 @@ impl Retries {
         self.aborted_at = now;
         self.retried.extend(unanswered.iter().map(|it| it.path.via));
         party.next_hops.back_off(now, &unanswered);
+        if party.membership.table().format >= FORMAT_9 {
+            self.awaited.push((of.epoch, now + AWAIT_LATE_FOR, unanswered.clone()));
+        }
         self.inquiry = Some(Inquiry { destination: (of.destination, of.epoch), unanswered, ask_at: now });
         true
     }
@@ -119,6 +129,13 @@ impl Retries {
         if party.follows_a_stall {
             self.stalled_until = now + LATELY;
         }
+        self.awaited.retain(|(epoch, until, pings)| {
+            let was_late = now < *until && pings.iter().all(|&it| party.next_hops.was_only_late(it));
+            if was_late {
+                party.membership.tell_leader(News::AnsweredLate(*epoch));
+            }
+            !was_late && now < *until
+        });
         if let Some(inquiry) = self.inquiry.as_mut().filter(|it| now >= it.ask_at) {
             let hops = &*party.next_hops;
             inquiry.unanswered.retain(|&it| hops.is_outstanding(it) && hops.may_answer(it.path.via));

@@ -47,6 +47,10 @@ pub struct Path {
     /// The highest barrier ping to be sent, and to be answered.
     pub sent: u64,
     pub answered: u64,
+    /// The first two to be sent since the last answer.
+    first_two: [Option<u64>; 2],
+    /// The last that was answered though those two before it had not been.
+    answered_after_drops: u64,
     /// Whether to send one at once.
     pub wanted: bool,
     pub wants_pair: bool,
@@ -118,6 +122,13 @@ impl Path {
         self.silent || self.rations
     }
 
+    /// Whether this barrier ping is known to be no more than late. A path may lose one ping by chance, but a next hop that is
+    /// over its limit drops the repeat too.
+    pub fn was_only_late(&self, number: u64) -> bool {
+        let is_repeated = self.first_two[1].is_some();
+        self.answered_after_drops < number && (self.answered >= number || !is_repeated)
+    }
+
     /// Has a probe sent.
     pub fn probe(&mut self, is_checked: bool) {
         self.probes = (self.probes + 1) % PAIR_EVERY;
@@ -183,6 +194,9 @@ impl Path {
             self.twin = Some(number);
         }
         (self.sent, self.wanted) = (number, false);
+        if let Some(free) = self.first_two.iter_mut().find(|it| it.is_none()) {
+            *free = Some(number);
+        }
         let alive_at = self.alive_at.unwrap_or(Time::ZERO);
         let may_be_spent = self.copied_at.is_some_and(|at| now < at.min(alive_at) + SPENT_FOR);
         let has_grace = !self.is_checked && self.alive_at.is_some() && self.unanswered_for < grace;
@@ -211,6 +225,9 @@ impl Path {
             self.pair_answered_at = self.answered_at;
         }
         self.answered = barrier_ping.number;
+        if std::mem::take(&mut self.first_two)[1].is_some_and(|second| second < self.answered) {
+            self.answered_after_drops = self.answered;
+        }
         self.is_held_up = false;
         self.note_next_hop_answers(now, barrier_ping);
         self.retransmit_at = (self.answered < self.sent).then(|| now + self.timeout());

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::Ailment;
+use ferry_sim::fault::{Ailment, Harm, Medium, Storm};
 use ferry_sim::traffic::CLIENT;
-use ferry_sim::{Branch, NEXT_HOPS, Setup, ms};
+use ferry_sim::{Branch, Dice, NEXT_HOPS, Setup, ms};
 use ferry_wire::api::{Goal, Operation, Outcome, Request, Response};
 use ferry_wire::{InstanceId, SlotId};
 
@@ -13,7 +13,7 @@ use crate::script::*;
 /// A tier in which every slot has a flow that sends a packet every few milliseconds.
 struct BusyTier {
     script: Script,
-    talk: Box<dyn Fn(&mut Script)>,
+    talk: Box<dyn FnMut(&mut Script)>,
     was_silent: bool,
 }
 
@@ -38,6 +38,25 @@ impl BusyTier {
     fn afflict(mut self, ailment: Ailment) -> Self {
         self.script.world.afflict(0, ailment, s(3600));
         self.script.wait(s(2));
+        self
+    }
+
+    /// From now on the paths take 4 to 12 ms, and 2% of the switches' datagrams are lost. About every 20 ms some paths stall for
+    /// 40 to 140 ms: one worker's in twenty as a rule, and every tenth time all.
+    fn on_rough_network(mut self, seed: u64) -> Self {
+        let loss = Harm::Storm(Medium::Datagrams, Storm { lost_percent: 2, ..Storm::default() });
+        self.script.now(&SWITCHES, loss, FOR_GOOD).world.setup.edge_jitter = ms(8);
+        let (mut talk, mut dice) = (self.talk, Dice::new(seed));
+        self.talk = Box::new(move |script| {
+            let stall = dice
+                .percent(20)
+                .then(|| (if dice.below(10) == 0 { 100 } else { 5 }, ms(40) + dice.up_to(ms(100))));
+            for path in script.world.nodes.iter_mut().filter_map(|node| node.paths.first_mut()) {
+                path.delay =
+                    stall.filter(|&(share, _)| dice.percent(share)).map_or(ms(4), |(_, lasts)| lasts);
+            }
+            talk(script);
+        });
         self
     }
 
@@ -83,6 +102,31 @@ fn a_router_that_answers_100_pings_a_second_has_no_packet_delayed_by_50_ms_or_re
 fn a_router_that_answers_at_once_slows_no_rescale() {
     let (operation, took) = BusyTier::new(5, 4, 3, false).run(Goal::Scale(5));
     assert!(operation.aborted_moves == 0 && took < ms(100), "{took:?}: {operation:?}");
+}
+
+/// The checker sees to the order.
+#[test]
+fn paths_that_stall_and_lose_a_few_pings_do_not_make_a_scale_crawl() {
+    let mut aborts = 0;
+    for seed in 0..3 {
+        let mut tier = BusyTier::new(8, 4, 5, false).on_rough_network(seed);
+        for size in [8, 5] {
+            let (operation, took) = tier.run(Goal::Scale(size));
+            assert!(took < s(1), "seed {seed} took {took:?}: {operation:?}");
+            aborts += operation.aborted_moves;
+        }
+        tier.script.end();
+    }
+    assert!(aborts > 0);
+}
+
+/// With no pace it would stay over its limit, and be taken for dead.
+#[test]
+fn a_router_that_limits_its_answers_is_still_spared_on_such_paths() {
+    let mut tier = BusyTier::new(5, 4, 3, false).afflict(Ailment::Polices(100)).on_rough_network(0);
+    let (operation, took) = tier.run(Goal::Scale(5));
+    assert!(!tier.was_silent && took < s(30), "{took:?}: {operation:?}");
+    tier.script.end();
 }
 
 /// It is never silent, and never answers on all of a move's four paths.
