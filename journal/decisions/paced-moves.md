@@ -67,3 +67,31 @@ The simulated socket holds 256 datagrams, a third of the megabyte that queues mu
 
 **`router:late` failed its first run,** with 105.6 ms against a bound of 100. That was a debug build, with 20 workers on three cores of a busy machine. The same run's holds of 30 ms took 41 to 50, which is enough to explain it. The bound is unchanged.
 A second run on those cores took 91.2 ms, with holds of up to 41. Nothing was mended in between, so it needs a run on idle cores. In the same sitting `router` took 33.5 ms and `router:busy` 34.8, once each.
+
+## Late answers do not slow the pace
+Across 150 hosts [a scale took 13 to 28 s](../runs/real-network.md#the-runs-at-53ae5e08), and 240 of 346 aborts were for want of an answer. That network stalls for 100 ms and more, at any rate of pings.
+Each such abort sets a gap of 100 ms or doubles it, and a flip takes an eighth off. So the gap never shrinks once one move in six is aborted, and a scale makes about five moves a second. One abort alone costs 1.6 s.
+
+| option | result |
+| --- | --- |
+| Slow down only when most moves are aborted | One next hop's stall aborts every open move, just as a limit does. Not built. |
+| Set the gap from the rate of flips | A large tier begins with a few moves in a round, so the first rate is low, and random aborts keep it so. Not built. |
+| Drop the gap if a move is aborted even at the slow pace | It takes seconds to learn when aborts are rare, and swamps a router with a very low limit. Not built. |
+| Release without the answer, as 1c6829c did | It settled in 3 s, and reordered packets. |
+| **Ask whether the pings were dropped or only late** | Chosen. |
+
+A limit drops a ping and its first repeat. A stalled path delivers them late, and a path that is slightly lossy drops one of them. So a source that gets an answer to either, within a second of the abort, tells the leader.
+The leader still slows down at once, since a router must not stay over its limit. It drops the gap, and sets none, while half or more of the operation's aborts are known to have been for late answers. No rule of order changed.
+
+In the simulator, paths took 4 to 12 ms, 2% of the switches' datagrams were lost, and some paths stalled for 40 to 140 ms about every 20 ms. Each figure is one scale, in seconds.
+
+| tier | before | after |
+| --- | --- | --- |
+| 20 to 32 workers and back, 3 switches, three seeds | 1.2, 1.7, 0.7, **19.9,** 0.6, 0.1 | 0.1, 0.3, 0.4, 0.2, 0.2, 0.1 |
+| 10 to 16 workers and back, 26 switches, in rounds | **31.4,** 0.5 | 1.7, 1.0 |
+| 12 to 20 workers and back, with rarer stalls and a router that answers 100 pings a second | 6.2, 8.7, 11.1, 7.2 | the same |
+
+The last row is of a first version, which forgot the aborts whenever the gap ended. The first row is the race `paths_that_stall_and_lose_a_few_pings_do_not_make_a_scale_crawl`.
+
+**Costs.** A quicker scale has more moves open during a stall. After 16 slow answers in a row a next hop counts as late, and moves are then released while the destination keeps its packets back: 14 moves in the first two rows, where there were 5. They kept their order.
+A router that queues pings and drops none is no longer spared. And if an operation has had many aborts for late answers, it takes as many for drops before a router is spared.
