@@ -9,6 +9,7 @@ use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::witness::TableFile;
 use ferry_wire::{Identity, Incarnation, SwitchId, Time};
 
+use crate::timing::Timing;
 use crate::{Outbox, Save};
 
 /// The least time between two writes. A large tier that starts has hundreds of joins.
@@ -19,6 +20,8 @@ const MOVES_SETTLE: Duration = Duration::from_secs(1);
 /// Each switch waits this much longer than the one before it. A large table takes milliseconds to encode, and hundreds of
 /// switches may share a host and a disk.
 const STAGGER: Duration = Duration::from_millis(8);
+/// Any other write is urgent, so a large tier spreads those only over one [`GAP`], in so many steps.
+const URGENT_STEPS: u16 = 200;
 
 /// What a file has. None is a file that nothing can be recovered from.
 type Contents = Option<(Identity, Incarnation, Version)>;
@@ -30,6 +33,8 @@ pub struct TableStore {
     written_at: Option<Time>,
     /// The latest version that brought more than moves,
     urgent: Version,
+    /// when to write the first such that no write has had,
+    urgent_due_at: Option<Time>,
     /// and when to write one that has brought only moves.
     moves_due_at: Time,
     /// What [`TableFile::was_leaving`] is to be,
@@ -53,11 +58,13 @@ impl TableStore {
         }
     }
 
-    pub fn note_change(&mut self, now: Time, id: SwitchId, version: Version, is_only_moves: bool) {
+    pub fn note_change(&mut self, now: Time, id: SwitchId, table: &RoutingTable, is_only_moves: bool) {
         if is_only_moves {
             self.moves_due_at = now + MOVES_SETTLE + STAGGER * id.0.into();
         } else {
-            self.urgent = version;
+            let step = if Timing::new(table).is_large { id.0 % URGENT_STEPS } else { 0 };
+            self.urgent = table.version;
+            self.urgent_due_at.get_or_insert(now + GAP * step.into() / URGENT_STEPS.into());
         }
     }
 
@@ -99,7 +106,7 @@ impl TableStore {
         let due = match (self.synced, next) {
             _ if self.wrote_leaving != self.was_leaving => now,
             (Some(old), Some(new)) if (old.0, old.1) == (new.0, new.1) => match old.2 < self.urgent {
-                true => self.written_at.map_or(now, |at| at + GAP),
+                true => self.written_at.map_or(now, |at| at + GAP).max(self.urgent_due_at.unwrap_or(now)),
                 false => self.moves_due_at,
             },
             _ => now,
@@ -107,7 +114,7 @@ impl TableStore {
         if now < due {
             return due;
         }
-        (self.writing, self.written_at) = (Some(next), Some(now));
+        (self.writing, self.written_at, self.urgent_due_at) = (Some(next), Some(now), None);
         let was_leaving = self.was_leaving;
         self.wrote_leaving = was_leaving;
         let file = wanted.map(|(table, incarnation)| {
@@ -115,5 +122,31 @@ impl TableStore {
         });
         out.saves.push(Save::Table(file));
         Time::NEVER
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_switches_of_a_large_tier_do_not_write_a_fence_at_once() {
+        let mut config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
+        config.switches = 200;
+        let (old, at) = (RoutingTable::new(0, config), |ms| Time::ZERO + Duration::from_millis(ms));
+        let new = RoutingTable { version: old.version + 1, ..old.clone() };
+        let due = [2, 100, 198].map(|id| {
+            let file =
+                TableFile { table: old.clone(), incarnation: Incarnation::default(), was_leaving: false };
+            let (mut store, mut out) = (TableStore::new(Some(&file)), Outbox::default());
+            // A later change must not put the write off.
+            [0, 1].into_iter().for_each(|ms| store.note_change(at(ms), SwitchId(id), &new, false));
+            let due = store.poll(at(0), Some((&new, file.incarnation)), &mut out);
+            assert!(out.saves.is_empty());
+            store.poll(due, Some((&new, file.incarnation)), &mut out);
+            assert_eq!(out.saves.len(), 1);
+            due
+        });
+        assert_eq!(due, [1, 50, 99].map(at));
     }
 }
