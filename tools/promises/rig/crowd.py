@@ -91,7 +91,7 @@ class Crowd:
         self.by_client, self.by_way = dict[tuple[int, int, Address], Flow](), dict[tuple[int, Way], Flow]()
         self.due, self.wrong = list[tuple[float, int, int]](), collections.defaultdict[str, list[str]](list)
         self.by_quote, self.identifications = dict[tuple[bytes, Way], tuple[Flow, int]](), itertools.cycle(range(1 << 16))
-        self.began, self.is_opening, self.is_going = time.time(), True, True
+        self.began, self.is_opening, self.is_going, self.lag = time.time(), True, True, 0.0
 
     def __enter__(self) -> Self:
         self.began, self.thread = time.time(), background(self.run)
@@ -111,6 +111,7 @@ class Crowd:
             now, fresh = time.time(), self.tier.seen[read:]
             read += len(fresh)
             for seen in fresh:
+                self.lag = max(self.lag, time.time() - seen.at)
                 self.receive(seen)
             while self.is_opening and len(self.flows) < (now - self.began) * self.rate:
                 self.open(now)
@@ -261,6 +262,7 @@ class Crowd:
         packets = [sent for flow in self.flows for sent in flow.sent]
         closed, replays = sum(flow.ends < 0 for flow in self.flows), sum(sent.is_replay for sent in packets)
         note(f"{len(self.flows)} flows, {closed} clean closes, {len(packets)} packets, {replays} late, {reused} ports reused")
+        note(f"the clients and servers were up to {self.lag:.1f} s behind")
         require(not socket_drops(self.tier.hop.address[1]), "the clients' own socket has dropped packets")
         for kind in self.kinds:
             require(any(flow.ways for flow in self.flows if flow.kind is kind), f"no flow of {kind.name} opened")
