@@ -6,16 +6,17 @@ mod probe;
 
 use std::io::Write;
 use std::mem::ManuallyDrop;
-use std::net::{TcpListener, TcpStream};
+use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::process::{Command, Stdio};
 use std::thread;
 
 use ferry_lab::hooks::Hooks;
 use ferry_lab::hooks::protocol::{Faults, Impairment, ToProcess, ToRunner, frame, read_frame};
 use ferry_node::local::Process;
+use ferry_wire::api::Fate;
 use ferry_wire::event::{Event, Moment};
 use ferry_wire::log::Move;
-use ferry_wire::{Epoch, Owner, Time};
+use ferry_wire::{Epoch, NodeId, Owner, Time};
 
 use crate::probe::*;
 
@@ -23,10 +24,10 @@ use crate::probe::*;
 struct Runner(ManuallyDrop<TcpStream>);
 
 impl Runner {
-    fn greet(listener: &TcpListener, faults: Faults) -> Self {
+    fn greet(listener: &TcpListener, node: NodeId, faults: Faults) -> Self {
         let mut runner = Self(ManuallyDrop::new(listener.accept().unwrap().0));
         runner.0.set_read_timeout(Some(TIMEOUT)).unwrap();
-        assert_eq!(runner.read(), ToRunner::Hello(A.into()));
+        assert_eq!(runner.read(), ToRunner::Hello(node.into()));
         runner.set(faults);
         runner
     }
@@ -50,7 +51,8 @@ fn a_partition_set_during_a_trap_stops_what_follows_from_the_moment() {
     let (tier, listener) = (Tier::new(), TcpListener::bind(ANY_PORT).unwrap());
     let (b, lab) = (tier.start(B), listener.local_addr().unwrap().to_string());
     let hooks = thread::spawn(move || Hooks::connect(&lab, A.into()).unwrap());
-    let mut runner = Runner::greet(&listener, Faults { armed: vec![Moment::Granted], ..Faults::default() });
+    let mut runner =
+        Runner::greet(&listener, A, Faults { armed: vec![Moment::Granted], ..Faults::default() });
     let a = tier.start_with(A, TcpListener::bind(ANY_PORT).unwrap(), &hooks.join().unwrap());
     b.join(2);
     a.join(1);
@@ -87,6 +89,29 @@ fn a_partition_set_during_a_trap_stops_what_follows_from_the_moment() {
     assert!(heard.contains(&Heard::Datagram(life(A, 1), vec![2])), "{heard:?}");
 }
 
+#[test]
+fn a_switch_that_started_before_it_knew_the_shards_names_what_it_sheds() {
+    let (tier, listener) = (Tier::new(), TcpListener::bind(ANY_PORT).unwrap());
+    let (shard, lab) = (UdpSocket::bind(ANY_PORT).unwrap(), listener.local_addr().unwrap().to_string());
+    let hooks = thread::spawn(move || Hooks::connect(&lab, SWITCH.into()).unwrap());
+    let mut runner = Runner::greet(&listener, SWITCH, Faults::default());
+    let switch = tier.start_with(SWITCH, TcpListener::bind(ANY_PORT).unwrap(), &hooks.join().unwrap());
+    runner.set(Faults { shards: vec![shard.local_addr().unwrap()], ..Faults::default() });
+    // Its next turn then begins with the new faults.
+    switch.join(1);
+    assert!(matches!(runner.read(), ToRunner::Events(SWITCH, _)));
+
+    // A UDP packet whose stamp has serial 7 and shard 0.
+    let mut packet = [0; 36];
+    (packet[9], packet[31]) = (17, 7);
+    switch.output(move |out| out.lost.push(Fate::Shed, |out| out.extend(packet)));
+
+    shard.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let mut notice = [0; 10];
+    shard.recv(&mut notice).unwrap();
+    assert_eq!(&notice, b"shed\0\0\x07\0\0\0");
+}
+
 /// Runs itself again, as the process.
 #[test]
 fn a_process_ends_when_its_runner_hangs_up() {
@@ -102,6 +127,6 @@ fn a_process_ends_when_its_runner_hangs_up() {
         .stdout(Stdio::null())
         .spawn()
         .unwrap();
-    drop(ManuallyDrop::into_inner(Runner::greet(&listener, Faults::default()).0));
+    drop(ManuallyDrop::into_inner(Runner::greet(&listener, A, Faults::default()).0));
     assert_eq!(process.wait().unwrap().code(), Some(1));
 }

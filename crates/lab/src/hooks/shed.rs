@@ -11,6 +11,7 @@ use crate::check::{ShedNotice, Stamp};
 const LINGER: Duration = Duration::from_millis(2);
 
 pub struct Shed {
+    switch: SwitchId,
     /// For each shard.
     notices: Vec<(SocketAddr, ShedNotice)>,
     socket: Option<UdpSocket>,
@@ -18,12 +19,14 @@ pub struct Shed {
 }
 
 impl Shed {
-    pub fn new(switch: SwitchId, shards: &[SocketAddr]) -> Self {
-        let notices = shards.iter().map(|&shard| (shard, ShedNotice { switch, serials: Vec::new() }));
-        Self { notices: notices.collect(), socket: None, due: Time::NEVER }
+    pub fn new(switch: SwitchId) -> Self {
+        Self { switch, notices: Vec::new(), socket: None, due: Time::NEVER }
     }
 
-    pub fn note<'a>(&mut self, now: Time, packets: impl Iterator<Item = &'a [u8]>) {
+    pub fn note<'a>(&mut self, now: Time, shards: &[SocketAddr], packets: impl Iterator<Item = &'a [u8]>) {
+        // A switch on another host may start before the director has named the shards.
+        let (switch, new_shards) = (self.switch, shards.iter().skip(self.notices.len()));
+        self.notices.extend(new_shards.map(|&shard| (shard, ShedNotice { switch, serials: Vec::new() })));
         for stamp in packets.filter_map(Stamp::find) {
             if let Some((_, notice)) = self.notices.get_mut(stamp.shard as usize) {
                 notice.serials.push(stamp.serial);
