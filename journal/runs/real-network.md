@@ -126,3 +126,44 @@ Two things are ours to look into, and neither has been traced:
 
 - **A scale crawls on such a network.** Of the 346 aborts, 240 were for a next hop that had not answered in time, which slows the whole operation's pace. The old build released without the answer, settled in 3 s, and reordered packets.
 - **A few links were seconds behind with no operation running.** In the second run that was two switches and two workers, for 6.5 s, though no probe took over 0.55 s.
+
+The eighth had 5 → 8 → 5 instances, 1.5 million flows and 14 s, on 8 hosts for the switches, 8 for the instances and 4 for the traffic. At 3.1 Mpps an instance has Harborline's load. At 5 Mpps, with eight next hops, it has 1.6 times that.
+The traced build is 92799654, which is 0c27ffd5 with a log of every turn's time and of every link that is over 200 ms behind. It had no profile, and neither had the untraced one, which is of about 53ae5e08.
+"Stolen" is the most that any host of the switches, the instances or the traffic lost to the hypervisor, in cores, over at least 8 s of the run. Each row is one run, and all failed. None doubled, reordered or remapped anything.
+
+| seed | build | Mpps | cores a host | stolen | shed | otherwise lost | settled, s | quiet p50, p99, longest, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 401 | untraced | 3.1 | 3 | 1.4 | 0 | 0 | 1.1, 0.7 | 22, 104, 227 |
+| 402 | ad4df48b | 3.1 | 3 | 1.5 | 858,814 | 0 | replaced, 2.6 | 28, 320, 666 |
+| 403 | untraced | 5 | 3 | 1.3 | 1,450,868 | 7,688 | replaced, 7.7 | 26, 161, 268 |
+| 404 | traced | 5 | 3 | 1.2 | 597,348 | 567 | 2.5, 1.9 | 27, 152, 296 |
+| 405 | traced | 5 | 3, all kept awake | 0.4 | 2,033,799 | 390,171 | replaced, 2.7 | 66, 242, 538 |
+| 406 | traced | 5 | 5 | 2.6 | 1,211,602 | 30,813 | replaced, 11.3 | 36, 271, 851 |
+| 407 | traced | 5 | **5, four kept awake** | 1.3 | 0 | 556 | 1.6, 4.8 | 24, 107, 281 |
+| 408 | traced | 5 | 4 or 5, `guest_halt_poll_ns` of 20 ms | 0.6 | 6,508,409 | 217,316 | replaced, 9.2 | 26, 1,237, 2,479 |
+| 409 | traced | 5 | **4 or 5, all but one kept awake** | 0.6 | 11,816 | 0 | 1.6, 1.3 | 20, 49, 202 |
+| 410 | the same, with fewer datagrams | 5 | the same | 0.7 | 31,501 | 75,074 | 1.0, 0.9 | 22, 195, 703 |
+| 411 | traced, **the whole tier** | 25 | 4, three kept awake | 2.0 | 132,506 | 3,708,836 | replaced, 31 | 32, 258, 1,007 |
+
+**The hosts did not have their cores.** With no traffic, a host that spun on one to three cores lost 0.17 of a core at most. Under traffic, with half of that use, hosts lost 0.3 as a rule and some over 2. So what waits is a core that has
+halted and is woken again, and a packet thread and the tunnel do that thousands of times a second. A loop at idle priority keeps a core from halting. But with one on every core (405), all hosts stalled for about 100 ms at a time. That looks like a quota,
+which the hypervisor's own work on the traffic counts against. More cores alone did not help (406). One core to spare and the rest kept awake did, in both runs. Which hosts lose most changes from run to run.
+
+**The shedding that was traced was for workers that were overloaded.** On these hosts a worker carries about 1.1 million packets a second by the wall clock while it has its core, since each datagram costs it 9 µs to read and 10 to 22 µs to send.
+One that loses half of its time is then full at Harborline's 625,000. The build of 1c6829c could not shed, and queued for up to 0.7 s instead. In the one pair, ad4df48b shed where the newer build did not.
+
+**The links that were seconds behind had a starved host at one end.** In 408, 8,451 of the 8,477 reports were of one worker, from which a switch heard nothing for 1.5 s. In 406 a switch on the host that lost 2.6 cores heard an overloaded worker only every 50 to 200 ms.
+A link carries one window for each acknowledgement, and a window is stretched for a long round trip only while its worker has time to spare. Those silences also count as stalls, so the packets waited for 1.4 s and few were shed.
+No link of the whole tier was over 0.43 s behind in 411. The 6.5 s of seed 302 did not come back, so its cause is not known.
+
+**One bad next hop was enough to spoil the whole tier's run.** In 411 one of the traffic's 32 hosts lost two cores, and no other of them more than 0.63. The network dropped 35,000 datagrams of the edge, and 76 of the 79 aborts were for a next hop that had not answered.
+The report does not say which, so that it was this host is an inference.
+
+What was wrong in our guesses:
+
+- **That the tick and the multiplexer would cut these datagrams.** Both are for a host with many nodes, and need its scheduler. A host with four switches or one instance has none, so its links send every 8 or 16 ms, as they did at 1c6829c.
+- **That fewer datagrams would cure it.** Run 410 had an `mtu` of 30,000, edge bundles four times as far apart, urgent acknowledgements gathered for 16 ms, and tail probes after 40 ms. Instances sent a third of the edge datagrams and a sixth fewer of the rest.
+  It did no better than 409, so none of that was kept.
+- **That acknowledgements and probes feed an overload.** Under load, probes were under 8% of the switches' datagrams, and about a tenth of the bundles at most asked for an acknowledgement at once.
+
+The runner had one fault, which made most shed packets read as lost: [unnamed-on-hosts](../bugs/unnamed-on-hosts.md). The table goes by the switches' own counts.
