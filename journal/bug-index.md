@@ -566,6 +566,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lost-at-vip](bugs/lost-at-vip.md) (**open**): audits count a few UDP packets of a VIP's flows as lost, which were refused late
 - [matrix-sample](bugs/matrix-sample.md) (**open**): the sample of the fault matrix fails on a busy machine
 - [unlisted-queue](bugs/unlisted-queue.md): the judge reports as lost a queue that died with its owner
+- [unnamed-on-hosts](bugs/unnamed-on-hosts.md): on many hosts, most switches never told the runner what they had shed
 
 ## Other
 
