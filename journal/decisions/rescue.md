@@ -52,6 +52,7 @@ These are all the runs of the whole scenarios, on the same machine and with no p
 | `rescue-destination-killed` | 4441cdff | 58201 | **fail** | 9.2 | 159 | 3,527 |
 
 The last killed nobody, and so says nothing of a death. Its kill waits for a move that begins 300 ms after the command, and by then the last had begun. The old build's whole rescale took 230 to 270 ms here, so the scenario needs an earlier moment on a machine this fast.
+The kill now comes 100 ms after the command. With seed 58402, at 0c27ffd5, it struck a destination that had 68 slots and more in transit. The run passed: moved flows took 14.7 ms at most, and the tier settled in 2.6 s.
 
 ## What it costs
 A rescue takes about 0.1 s longer, in 75 moves and not 45, and its sources shed for 80 ms longer. Fewer packets are shed at the destinations, so the totals above are equal within their noise.

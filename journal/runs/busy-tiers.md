@@ -54,4 +54,4 @@ One run each on rings, on family 26, with c7a89452 and the cheaper reroutes. The
 | the same, with [the fix for spills](../bugs/failover-spills-rings.md) and larger moves | **fail,** 71 ms, likewise |
 
 Both failures came 2.3 to 2.4 s after the instance was killed. In the second, every packet's delay rose three times within 250 ms. That fits the fence and the naming of successors, at each of which 200 switches write their
-tables at once, and the successors' announcements, for each of which a switch looks through all that it has stored for the dead worker. Those costs were not profiled.
+tables at once, and the successors' announcements, for each of which a switch looks through all that it has stored for the dead worker. They have since been [traced, and the writes spread](../decisions/staggered-fence.md).
