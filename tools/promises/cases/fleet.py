@@ -169,7 +169,7 @@ def rack() -> None:
     record = fleet.finish()
     refused, asked = record.refusals(lost + 50, noticed, "dns")
     expect(refused == 0, f"from 50 s after the rack was lost, {refused} of {asked} DNS queries were refused", "D94")
-    record.expect_no_reset("D44", but_on=instances)
+    record.expect_no_reset("D44", but_on=instances, switch_died=lost)
     record.expect_no_loss("B12", but_by=[Blow(lost, FAILOVER_SECONDS)])
 
 
@@ -206,7 +206,7 @@ def dead_switch() -> None:
     expect(refused < opened / 100, f"{refused} of {opened} new flows were refused while it was dead", "D94")
     for code, said in (result.result() for result in results):
         expect(code == 0, f"meanwhile, exit code {code}: {said}", "D94")
-    record.expect_no_reset("D52", but_on=[])
+    record.expect_no_reset("D52", but_on=[], switch_died=died)
     record.expect_no_loss("D52", but_by=[Blow(died, ROUTER_SECONDS, switch=4)])
 
 

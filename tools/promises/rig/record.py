@@ -15,6 +15,7 @@ ROWS_OF_WRONG = {
     "misdelivered": "B7 D13",
     "port conflict": "B7",
 }
+TIMEOUT_SECONDS = {"dns": 10, "ping": 60, "udp": 120}
 
 
 @dataclasses.dataclass
@@ -44,7 +45,12 @@ class Reset:
 
     at: float
     owner: int  # the host that had last sent a packet of it on
+    ended_for: float  # how long before that its dialogue had ended, or 0 if it had not
     kind: str
+
+    @property
+    def had_timed_out(self) -> bool:
+        return self.ended_for > TIMEOUT_SECONDS.get(self.kind, math.inf)
 
 
 @dataclasses.dataclass
@@ -106,10 +112,14 @@ class Record:
         unrouted = sum(second.unrouted for second in self.seconds)
         expect(unrouted == 0, f"{unrouted} packets found no switch ready", rows)
 
-    def expect_no_reset(self, rows: str, but_on: list[str]) -> None:
-        """`but_on` are the instances that died."""
+    def expect_no_reset(self, rows: str, but_on: list[str], switch_died: float = math.inf) -> None:
+        """`but_on` are the instances that died.
+
+        Flows are kept past their timeouts while a switch is dead, and get an ICMP error when a slot gives them up.
+        That is no reset, if the flow's dialogue had ended a whole timeout before."""
         hosts = {self.host_of[name] for name in but_on}
         reset = [reset for reset in self.resets if reset.owner not in hosts]
+        reset = [each for each in reset if not (each.had_timed_out and each.at > switch_died)]
         expect(not reset, f"flows reset whose owner lived: {self.describe(reset)}", rows)
 
     def expect_no_refusal(self, rows: str) -> None:

@@ -61,6 +61,7 @@ const (
 
 type flow struct {
 	born, refused int64     // refused is when a reset or an ICMP error first came, or 0
+	ended         int64     // when the last packet of a short flow came out, or 0
 	server        end       // as the client addresses it
 	mapped        end       // its public address or its backend, once a packet has come out
 	seq, heard    [2]uint32 // TCP's next number to send, and the next one that the far end expects
@@ -203,5 +204,7 @@ func (e *edge) answer(n uint32, way uint8) {
 		e.send(n, 1-way, tcpDialogue[f.delivered])
 		return
 	}
-	f.open, f.done = f.class.isLong(), !f.class.isLong()
+	if f.open, f.done = f.class.isLong(), !f.class.isLong(); f.done {
+		f.ended = now()
+	}
 }

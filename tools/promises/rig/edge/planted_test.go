@@ -84,7 +84,7 @@ func TestLossesResetsAndRefusalsAreToldApart(t *testing.T) {
 	for _, second := range s.Seconds {
 		refused += second.Refused["tcp"]
 	}
-	if len(s.Losses) != 1 || len(s.Resets) != 1 || s.Resets[0].Owner != 7 || refused != 1 {
+	if len(s.Losses) != 1 || len(s.Resets) != 1 || s.Resets[0].Owner != 7 || s.Resets[0].Ended != 0 || refused != 1 {
 		t.Errorf("losses %v, resets %v, %d refused", s.Losses, s.Resets, refused)
 	}
 }

@@ -28,6 +28,7 @@ type loss struct {
 type reset struct {
 	At    float64 `json:"at"`
 	Owner uint8   `json:"owner"`
+	Ended float64 `json:"ended_for"`
 	Kind  string  `json:"kind"`
 }
 
@@ -56,7 +57,11 @@ func (e *edge) summary() summary {
 		if f.refused != 0 && f.mapped.ip == 0 {
 			tally.Refused[kind]++
 		} else if f.refused != 0 {
-			s.Resets = append(s.Resets, reset{seconds(f.refused), f.owner, kind})
+			var ended int64
+			if f.ended != 0 {
+				ended = f.refused - f.ended
+			}
+			s.Resets = append(s.Resets, reset{seconds(f.refused), f.owner, seconds(ended), kind})
 		}
 	}
 	return s
