@@ -106,6 +106,7 @@ def tells():
         for line in "autoscale --min 2 --max 3", "scale 3", "scale 2":
             t.ferry(line)
         t.must(f"tenant add acme --vni 5001 --max-ports 1000 --route 10.0.0.0/24,{t.host}:4789,02:00:00:00:00:07")
+        t.burst(5001, [tcp(tenant(1), SERVER, ACK, 1, 1)], wait=2)  # a tenant's discards are listed once it has one
         public = "%s:%d" % t.connect(range(1, 201))[1]
         strays = [
             udp(SERVER, (PUBLIC, 9)),

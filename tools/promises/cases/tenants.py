@@ -98,11 +98,17 @@ def twins(fault: Callable[[Tier], AbstractContextManager[None]], env: dict[str, 
         sleep(3)
 
         got, told, wrong = collections.defaultdict(list), set(), 0
+        taken, reopened = set(publics.values()), set()
         for s in t.seen:
             if s.proto == ICMP:
                 told.add((s.vni, int(s.dst[0].split(".")[3])))
                 continue
             vni, host, turn = struct.unpack("!BBH", s.data[:4])
+            # A client that has been refused may open one new flow, on a port that no flow has had.
+            if s.vni == OUTSIDE and (vni, host) in told - reopened and s.src not in taken:
+                publics[vni, host] = s.src
+                taken.add(s.src)
+                reopened.add((vni, host))
             is_right = s.src == publics[vni, host] if s.vni == OUTSIDE else (s.vni, s.dst) == (vni, tenant(host))
             wrong += not is_right or s.data != data(vni, host, turn)
             got[vni, host, s.vni == OUTSIDE].append(turn)
