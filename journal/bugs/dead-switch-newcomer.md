@@ -5,7 +5,7 @@ harm = "refusal"
 summary = "An instance that starts beside a dead switch, and gets its first slots by a failover, waits the router's hold time again."
 breaks = ["B16", "D94"]
 when = "An instance starts while a switch is dead, and inherits slots before any has been moved to it."
-effect = "Its new UDP is refused, DNS for up to 44 s from its start."
+effect = "Its quarantine lasts longer, for DNS up to 44 s from its start. Until then each new UDP flow is refused for a second."
 remedy = "`ferry forget` the switch first."
 +++
 

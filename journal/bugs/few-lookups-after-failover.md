@@ -5,7 +5,7 @@ harm = "refusal"
 summary = "For two minutes after a failover, the dead instance's slots carry fewer DNS lookups to each resolver."
 breaks = ["B16", "N59"]
 when = "An instance has died within `timeouts.port_hold_down`, and tenants make over about 400 answered lookups a second at one resolver for each public address, or 65 that get no answer."
-effect = "The rest of the lookups in its slots are refused, long after the quarantine of 5 s."
+effect = "The rest of the lookups in its slots are refused, long after the quarantine of 10 s."
 remedy = "Add public addresses, or spread the lookups over several resolvers."
 +++
 

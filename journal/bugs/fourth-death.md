@@ -5,7 +5,7 @@ harm = "refusal"
 summary = "After a restore, or a slot's fourth failover in two minutes, DNS and pings are refused for two minutes."
 breaks = ["B16", "D49"]
 when = "The log is restored, or a slot has four failovers within `port_hold_down`. Older failovers count too, if the successor started within that time and the slot had a failover shortly before it did."
-effect = "The slot translates no query or ping for up to `port_hold_down`, and not 5 s."
+effect = "The slot translates no query or ping for up to `port_hold_down`, even for a client that tries again."
 remedy = "Wait, or lower `timeouts.port_hold_down`."
 +++
 

@@ -23,6 +23,7 @@ The switch cut large packets to a constant.
 
 Commit ffd0cd19 has one: a flow keeps the smaller of its two ends' MSS, and the worker cuts the switch's pieces to that. It was taken out again. Its longer patches cost a simulated move
 10 or 20 µs more, and three seeds that overload workers then failed: see [overload-by-chance](overload-by-chance.md).
+Each simulated link now has its own dice, but the fix has not been brought back. It no longer applies to the packet path as that is now, and it adds a byte to every flow that moves.
 
 ## Tests
 

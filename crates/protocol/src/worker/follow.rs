@@ -14,6 +14,9 @@ use crate::timing::Timing;
 impl Handler<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.timing = Timing::new(self.membership.table());
+        if changed.members || changed.config {
+            self.state.watermark.restarts.follow(self.now, self.membership.table());
+        }
         if changed.members {
             let State { directory, clocks, lease, rings, .. } = &mut *self.state;
             directory.follow(self.membership.table());

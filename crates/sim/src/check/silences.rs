@@ -1,7 +1,7 @@
 //! When a worker may not have heard from every switch, or not know of them all. No quarantine has to end in such a time,
 //! but a switch that is dead or frozen excuses one only until the router has left it, and a timeout more.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferry_wire::config::TimingConfig;
@@ -20,6 +20,8 @@ pub struct Silences {
     /// When the latest unbroken freeze of each switch began, and when it ends.
     freezes: BTreeMap<NodeId, (Time, Time)>,
     overflows: Vec<Overflow>,
+    /// Each that UDP or echoes have had.
+    pub timeouts: BTreeSet<Duration>,
     /// A worker counts that from its own start at the earliest.
     worker_joined_at: Time,
     /// When a switch last joined or went, or a move began. Only of those does a worker need a leader's word.
@@ -35,6 +37,8 @@ struct Span {
     is_of_control: bool,
     /// It is the death or the freeze of switches, and of nothing else that silences.
     stops_switches: bool,
+    /// It ended as the log dropped its switch.
+    is_forgotten: bool,
 }
 
 impl Span {
@@ -68,6 +72,7 @@ impl Silences {
             spans: Vec::new(),
             freezes: BTreeMap::new(),
             overflows: Vec::new(),
+            timeouts: BTreeSet::new(),
             worker_joined_at: Time::ZERO,
             changed_at: None,
         }
@@ -86,7 +91,15 @@ impl Silences {
             let is_of_control = victims.iter().all(|&victim| victim.is_coordinator() || victim == Site::Log);
             let stops_switches = matches!(harm, Harm::Crash | Harm::Freeze)
                 && victims.iter().all(|victim| victim.is_switch() || is_crash && victim.is_worker());
-            self.spans.push(Span { from: now, to, backlog_until: now, ends, is_of_control, stops_switches });
+            self.spans.push(Span {
+                from: now,
+                to,
+                backlog_until: now,
+                ends,
+                is_of_control,
+                stops_switches,
+                is_forgotten: false,
+            });
         }
         victims.iter().filter(|victim| is_crash && victim.is_switch()).for_each(|&it| self.lose(now, it));
         let frozen = victims.iter().filter(|it| it.is_switch() && matches!(harm, Harm::Freeze | Harm::Pause));
@@ -104,6 +117,7 @@ impl Silences {
             ends: End::Return(site),
             is_of_control: false,
             stops_switches: site.is_switch(),
+            is_forgotten: false,
         });
     }
 
@@ -117,6 +131,10 @@ impl Silences {
             Record::Inherited { .. } => Site::Log,
             _ => return,
         };
+        if !matches!(record, Record::Joined { .. }) {
+            let gone = self.spans.iter_mut().filter(|it| it.ends == End::Return(site) && it.to > now);
+            gone.for_each(|span| span.is_forgotten = true);
+        }
         if site.is_switch() {
             self.changed_at = Some(now);
         } else if site.is_worker() {
@@ -187,6 +205,15 @@ impl Silences {
             false => time,
         };
         let time = self.overflows.iter().fold(time, after_overflow);
+        // A switch that was dead for a whole timeout has lost packets just as one whose socket overflowed.
+        let deaths = self.spans.iter().filter(|it| matches!(it.ends, End::Return(site) if site.is_switch()));
+        let losses = deaths.filter(|it| it.to != Time::NEVER && !it.is_forgotten).filter_map(|span| {
+            let (froze_at, known_by) = (self.unheard_since(span.from), heard_by(span.to).min(now));
+            let timeout =
+                self.timeouts.range(..=(known_by - froze_at + self.recovery / 4) * 6 / 5).next_back()?;
+            Some(Overflow { froze_at, over_at: known_by + *timeout * 6 / 5 })
+        });
+        let time = losses.fold(time, |time, it| after_overflow(time, &it));
         heard_by(time).min(time.max(waits_from + longest_wait))
     }
 }

@@ -459,3 +459,35 @@ fn flows_whose_packets_a_frozen_switchs_full_socket_drops_keep_their_ports() {
     // The longest timeout that fits in the freeze is the 5 s of DNS.
     assert_eq!(script.wait(s(5)).counter(A, "flows"), 0);
 }
+
+/// The router sends their packets to the dead switch for three times their timeout. Returns how many of the five flows are
+/// left just under a timeout after the switch has restarted, or been forgotten.
+fn flows_left_behind_a_dead_switch(script: &mut Script, is_forgotten: bool) -> u64 {
+    let open = open_for(script, s(1));
+    script.now(&SWITCHES[..1], Harm::Crash, if is_forgotten { FOR_GOOD } else { s(6) });
+    for _ in 0..4 {
+        talk(script.wait(ms(1490)), &open, 0);
+    }
+    if is_forgotten {
+        script.forget(0);
+    }
+    script.wait(ms(1900)).counter(A, "flows")
+}
+
+#[test]
+fn so_do_flows_whose_packets_were_lost_while_a_switch_was_down() {
+    let script = &mut few_ports();
+    assert_eq!(flows_left_behind_a_dead_switch(script, false), 5);
+    assert_eq!(script.wait(s(5)).counter(A, "flows"), 0);
+}
+
+// Known issue: journal/bugs/forgotten-too-soon.md
+#[test]
+#[should_panic(expected = "flows ended while their packets were lost")]
+fn and_those_whose_switch_is_forgotten_before_the_router_has_left_it() {
+    assert_eq!(
+        flows_left_behind_a_dead_switch(&mut few_ports(), true),
+        5,
+        "flows ended while their packets were lost"
+    );
+}
