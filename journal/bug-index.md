@@ -438,11 +438,13 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [cordon](bugs/cordon.md): a cordoned instance is filled when another has SIGTERM, or dies
 - [cut-switch-holds-exit](bugs/cut-switch-holds-exit.md) (**open**): a switch that the leader does not hear keeps an empty instance running
 - [dead-switch-newcomer](bugs/dead-switch-newcomer.md) (**open**): an instance that starts beside a dead switch waits the router's hold time again
+- [forgotten-too-soon](bugs/forgotten-too-soon.md) (**requirement**): two cases in which flows that lost their packets at a dead switch still end
 - [full-socket](bugs/full-socket.md): flows behind a frozen switch were remapped once its socket was full
 - [last-voters](bugs/last-voters.md) (**limit**): stopping most switches while no coordinator leads stops all traffic
 - [late-exit](bugs/late-exit.md): a switch that cannot finish resigning exits later than its drain timeout and five leases
 - [leaderless-path](bugs/leaderless-path.md): with no leader, a switch with a broken path stays ready
 - [leaderless-switch](bugs/leaderless-switch.md): a switch that restarts while there is no leader passes nothing
+- [lost-at-dead-switch](bugs/lost-at-dead-switch.md): flows whose packets went to a dead switch ended as soon as it was back
 - [lost-release](bugs/lost-release.md) (**open**): a released slot waits for the log if its destination cannot hear the source
 - [partition-remap](bugs/partition-remap.md): a worker gave up on a switch that stayed ready across a partition
 - [replaced-recovery](bugs/replaced-recovery.md) (**open**): a switch recovers a life that the log has already replaced
