@@ -3,8 +3,11 @@
 //! Anyone outside can forge a source, and so aim these at a third party. So the tier speaks there only for its own
 //! addresses, and at a limited rate: one for all strays, and one for each VIP's refusals. Towards tenants and backends it resets a connection in the name
 //! of the far end, since no other reset would be believed.
+//!
+//! A successor owes an answer to each of a dead owner's flows, and cannot tell those from forged ones. Once it has sent as
+//! many as it could owe, a VIP's clients have that rate for each of their networks. So a forger delays only his victim's answers.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use ferry_wire::packet::build::{IpPacket, Transport};
@@ -12,8 +15,23 @@ use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Error, Protocol, icmp, ip, ipv6, tcp};
 use ferry_wire::{Side, Time};
 
+use crate::hash::scale;
 use crate::key::{Key, Tuple, Way};
 use crate::{Context, Discard, Lookup, Policy, Verdict};
+
+/// Clients' networks share so many rates, by a keyed hash.
+const NETWORK_RATES: usize = 1024;
+
+/// How a packet is answered, in view of the flows that a dead owner may have had.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Owed {
+    /// Like any other.
+    Nothing,
+    /// With no limit.
+    AtOnce,
+    /// At the rate of its sender's network.
+    AtRate,
+}
 
 /// It holds a second's worth of tokens.
 #[derive(Clone, Debug, Default)]
@@ -40,16 +58,9 @@ impl TokenBucket {
 }
 
 impl Context {
-    /// Discards a packet, and tells its sender unless that could do harm. One that `may_be_old`, a dead owner's, is
-    /// not limited: each of that owner's flows is owed its reset.
+    /// Discards a packet, and tells its sender unless that could do harm.
     #[cold]
-    pub(crate) fn reject(
-        &mut self,
-        lookup: &Lookup,
-        packet: &[u8],
-        reason: Discard,
-        may_be_old: bool,
-    ) -> Verdict {
+    pub(crate) fn reject(&mut self, lookup: &Lookup, packet: &[u8], reason: Discard, owed: Owed) -> Verdict {
         let key = &lookup.key;
         let Ok((ip, _)) = ip::split_quoted(packet) else { return Verdict::Discard(reason) };
         let sent = Tuple {
@@ -70,7 +81,7 @@ impl Context {
             return Verdict::Discard(reason);
         };
         // No flow ever carried a packet whose TTL runs out here.
-        let is_owed = may_be_old && reason != Discard::TtlExceeded;
+        let is_owed = owed != Owed::Nothing && reason != Discard::TtlExceeded;
         let is_stray = is_stray(key.way, sent.destination, reason, &self.policy);
         let is_limited = is_stray && !is_owed;
         if is_limited && !self.stray_replies.take(self.now, self.policy.stray_replies_per_s) {
@@ -78,6 +89,9 @@ impl Context {
         }
         // A flow that is refused for want of room has not been remapped, whoever owned it before.
         let is_owed = is_owed && !matches!(reason, Discard::VipFull | Discard::TableFull);
+        if is_owed && owed == Owed::AtRate && !self.take_answer_for(sent.source.ip()) {
+            return Verdict::Discard(if is_stray { Discard::RateLimited } else { reason });
+        }
         if key.way == Way::ToVip && !is_stray && !is_owed {
             // A packet may be refused before its port is looked at. Ports that are no VIP's must not each get a rate.
             let answers = match self.policy.vips.get(sent.destination, key.kind).is_some()
@@ -96,6 +110,18 @@ impl Context {
         }
         answer.write(&mut self.reply);
         Verdict::Reply(key.network.side(), reason)
+    }
+
+    /// A network is the smallest that the Internet routes. Its rate is never zero, or a lost flow might never be told.
+    fn take_answer_for(&mut self, client: IpAddr) -> bool {
+        let network: IpAddr = match client {
+            IpAddr::V4(it) => Ipv4Addr::from_bits(it.to_bits() & !0 << (32 - 24)).into(),
+            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() & !0 << (128 - 48)).into(),
+        };
+        let (rates, end) = (&mut self.vip_counts.answers_by_network, SocketAddr::new(network, 0));
+        rates.resize_with(NETWORK_RATES, TokenBucket::default);
+        let place = scale(self.policy.hasher.digest(0, end, end), NETWORK_RATES as u64);
+        rates[place as usize].take(self.now, self.policy.stray_replies_per_s.max(1))
     }
 
     /// Answers the packet if it is a ping to a VIP's address.

@@ -22,6 +22,8 @@ pub struct VipCounts {
     pub(crate) room: VipRoom,
     /// For the answers to each VIP's refusals. Those that are full again are dropped.
     pub(crate) answers: HashMap<SocketAddr, TokenBucket>,
+    /// For what a successor answers beyond what it could owe. Empty until it has.
+    pub(crate) answers_by_network: Vec<TokenBucket>,
     /// These are since they were last taken.
     opened: Opened,
     refused: BTreeMap<VipId, u64>,

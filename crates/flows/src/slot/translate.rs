@@ -5,6 +5,7 @@ use ferry_wire::packet::{Protocol, icmp, icmpv6, ip, ipv6};
 
 use super::Slot;
 use crate::key::{Key, Way};
+use crate::reply::Owed;
 use crate::tcp::Segment;
 use crate::{Context, Discard, Lookup, Verdict, folded, rewrite};
 
@@ -38,33 +39,49 @@ impl Slot {
                 Verdict::Forward(exit.side())
             }
             Err(reason @ Discard::OldConnection) => Verdict::Reply(lookup.key.network.side(), reason),
-            Err(reason) => {
-                let arrived_ns = cx.earliest_ns(self.clock.read_ns(cx.now));
-                let may_be_old = lookup.flowless.is_none()
-                    && self.quarantine.expects_old_flows(&lookup.key, arrived_ns, &cx.policy);
-                if !may_be_old || lookup.key.way != Way::ToPublic {
-                    let verdict = cx.reject(lookup, packet, reason, may_be_old);
-                    if matches!(verdict, Verdict::Reply(_, Discard::Quarantine)) {
-                        self.note_refusal(&lookup.key, packet, cx);
-                    }
-                    return verdict;
-                }
-                // Each port had one flow at most, and its client is told on the other side. A stream that heeds no error
-                // must not use up the resets, nor a busy port the first answer of another.
-                let (answers, told) =
-                    &mut self.old_answers[usize::from(lookup.key.kind.protocol() != Protocol::Tcp)];
-                let port =
-                    cx.policy.pool.locate(lookup.key.tuple.destination).map(|it| folded::compact(it.1));
+            Err(reason) => self.reject(lookup, packet, reason, cx),
+        }
+    }
+
+    /// Each of a dead owner's flows is owed an answer. But anyone outside can forge those, so there it answers freely
+    /// only as many as that owner can have had.
+    #[cold]
+    fn reject(&mut self, lookup: &Lookup, packet: &[u8], reason: Discard, cx: &mut Context) -> Verdict {
+        let (key, arrived_ns) = (&lookup.key, cx.earliest_ns(self.clock.read_ns(cx.now)));
+        let may_be_old =
+            lookup.flowless.is_none() && self.quarantine.expects_old_flows(key, arrived_ns, &cx.policy);
+        // A stream that heeds no error must not use up the resets.
+        let kind = usize::from(key.kind.protocol() != Protocol::Tcp);
+        let verdict = match key.way {
+            _ if !may_be_old => cx.reject(lookup, packet, reason, Owed::Nothing),
+            Way::FromTenant | Way::FromBackend => cx.reject(lookup, packet, reason, Owed::AtOnce),
+            Way::ToVip => {
+                let answers = &mut self.old_vip_answers[kind];
+                let owed = if u64::from(*answers) < cx.flows_per_slot { Owed::AtOnce } else { Owed::AtRate };
+                let verdict = cx.reject(lookup, packet, reason, owed);
+                *answers = answers.saturating_add(matches!(verdict, Verdict::Reply(..)).into());
+                verdict
+            }
+            Way::ToPublic => {
+                // Each port had one flow at most, and its client is told on the other side. A busy port must not use up
+                // the first answer of another.
+                let (answers, told) = &mut self.old_answers[kind];
+                let port = cx.policy.pool.locate(key.tuple.destination).map(|it| folded::compact(it.1));
                 let untold = port.filter(|&port| told.next_missing(port) == port);
                 let is_owed = untold.is_some() || *answers < cx.policy.pool.ports_of(self.id);
-                let verdict = cx.reject(lookup, packet, reason, is_owed);
+                let owed = if is_owed { Owed::AtOnce } else { Owed::Nothing };
+                let verdict = cx.reject(lookup, packet, reason, owed);
                 if matches!(verdict, Verdict::Reply(..)) {
                     *answers += 1;
                     untold.into_iter().for_each(|port| told.insert(port));
                 }
-                verdict
+                return verdict;
             }
+        };
+        if matches!(verdict, Verdict::Reply(_, Discard::Quarantine)) {
+            self.note_refusal(key, packet, cx);
         }
+        verdict
     }
 
     #[inline(always)]

@@ -10,6 +10,7 @@ use ferry_wire::packet::{Protocol, icmp, ipv4};
 
 use super::Slot;
 use crate::key::Key;
+use crate::reply::Owed;
 use crate::{Context, Discard, Lookup, Verdict, rewrite};
 
 impl Slot {
@@ -44,5 +45,6 @@ fn write_refusal(key: &Key, packet: &mut [u8], cx: &mut Context) -> Option<()> {
         && (protocol != Protocol::Icmp || payload.first() == Some(&icmp::ECHO_REQUEST));
     is_of_flow.then(|| rewrite::packet(ip, payload, protocol, key.tuple))?.ok()?;
     let lookup = Lookup { hash: cx.policy.hasher.key(key), key: *key, is_error: false, flowless: None };
-    matches!(cx.reject(&lookup, packet, Discard::NatLogStalled, false), Verdict::Reply(..)).then_some(())
+    matches!(cx.reject(&lookup, packet, Discard::NatLogStalled, Owed::Nothing), Verdict::Reply(..))
+        .then_some(())
 }

@@ -130,14 +130,32 @@ fn what_comes_to_one_port_keeps_no_other_ports_server_from_being_told() {
     assert_eq!(answered(tier, Outside, |n| udp(nth(SERVER, n), port(n))), 999);
 }
 
-// Known issue: journal/bugs/heir-reflects.md
 #[test]
-#[should_panic(expected = "forged segments were answered")]
 fn nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for() {
     let tier = &mut Tier::successor(&config(1));
     tier.cx.flows_per_slot = 1000;
     let resets = answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0));
     assert!(resets <= 1000 + 200, "{resets} forged segments were answered");
+}
+
+#[test]
+fn a_forger_at_a_vip_keeps_no_other_network_from_being_told_and_delays_his_victim_only_while_he_sends() {
+    let tier = &mut Tier::successor(&config(1));
+    tier.cx.flows_per_slot = 1000;
+    let victim = |n: u32| end([192, 0, 2, n as u8], 1024 + n as u16);
+    let floods = |tier: &mut Tier| {
+        let errors = answered(tier, Outside, |n| udp(victim(n), VIP));
+        [errors, answered(tier, Outside, |n| tcp(victim(n), VIP, ACK, 0, 0))]
+    };
+    assert_eq!(floods(tier), [1200, 1000]);
+    assert_eq!(
+        answered(tier, Outside, |n| tcp(nth_of_many(end([11, 0, 0, 1], 0), n), VIP, ACK, 0, 0)),
+        FLOOD
+    );
+    tier.wait(Duration::from_secs(1));
+    assert_eq!(floods(tier), [200, 0]);
+    tier.wait(Duration::from_secs(1));
+    assert_eq!(answered(tier, Outside, |n| tcp(victim(n), VIP, ACK, 0, 0)), 200);
 }
 
 /// Such an error is longer than the segment that draws it.
