@@ -247,13 +247,8 @@ impl Lanes {
     }
 
     /// Offers each packet to `take`, oldest first, and forgets those that it takes.
-    pub fn give_up(&mut self, mut take: impl FnMut(Waiting) -> bool) {
-        let both = [&mut self.ordinary, &mut self.flooded].map(std::mem::take);
-        Queue::interleave(both, |it| {
-            if !take(it) {
-                self.push(it);
-            }
-        });
+    pub fn give_up(&mut self, take: impl FnMut(Waiting) -> bool) {
+        self.ordinary.give_up_with(&mut self.flooded, take);
     }
 
     /// A waiting packet that came before this may have been overtaken by a later one.

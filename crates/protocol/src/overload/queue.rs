@@ -1,6 +1,8 @@
 //! The packets that wait at a switch for one worker's window, in order of arrival.
 //!
 //! They lie end to end in large blocks, which are used again, so a packet costs one copy and no allocation.
+//! Their order is kept in an index. A flood's queue has half a million packets, and a switch that copied them all whenever
+//! a slot came or went would stand still for 10 to 30 ms.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -15,8 +17,8 @@ use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
 const READ_AHEAD_BYTES: usize = 512;
-/// When it arrived, how many milliseconds later it was read, its slot, its length, and whether it has left an overload.
-const HEADER_BYTES: usize = 8 + 2 + 4 + 2 + 1;
+/// How many milliseconds after its arrival it was read, and whether it has left an overload.
+const HEADER_BYTES: usize = 2 + 1;
 /// The senders are counted again once this part of the queue has come or gone, so that an eighth of it is new. With older
 /// counts, a sender that has stopped would be shed in place of one that has begun.
 const RECOUNT_DIVISOR: u32 = 4;
@@ -35,15 +37,39 @@ pub struct Waiting<'a> {
     pub packet: &'a [u8],
 }
 
+/// All that a walk through the queue needs of a packet, and where the rest lies.
+#[derive(Clone, Copy)]
+struct Entry {
+    arrived_at: Time,
+    sender: Sender,
+    slot: SlotId,
+    side: Network,
+    length: u16,
+    start: u16,
+    block: u32,
+}
+
+impl From<&Entry> for (Sender, Network) {
+    fn from(entry: &Entry) -> Self {
+        (entry.sender, entry.side)
+    }
+}
+
+#[derive(Default)]
+struct Block {
+    bytes: Vec<u8>,
+    /// How many of its packets still wait.
+    packets: u32,
+}
+
 #[derive(Default)]
 pub struct Queue {
-    /// None is empty. The first is read from `start` on.
-    blocks: VecDeque<Vec<u8>>,
-    start: usize,
+    index: VecDeque<Entry>,
+    /// In the first, some packet still waits. Their numbers count up from `first_block`, and wrap.
+    blocks: VecDeque<Block>,
+    first_block: u32,
     spares: Spares,
     bytes: usize,
-    /// The sender and the side of each packet. They lie apart, since a walk through a flood's blocks would stall the switch for milliseconds.
-    from: VecDeque<(Sender, Network)>,
     senders: Senders,
     /// After so many more packets have come or gone, the senders must be counted again.
     changes_left: u32,
@@ -51,17 +77,17 @@ pub struct Queue {
 
 impl Queue {
     pub fn packets(&self) -> u32 {
-        self.from.len() as u32
+        self.index.len() as u32
     }
 
     /// How the oldest packet compares with the others.
     pub fn rank_of_front(&mut self) -> Option<Rank> {
-        let &(sender, network) = self.from.front()?;
+        let &Entry { sender, side, .. } = self.index.front()?;
         if self.changes_left == 0 {
-            self.senders.count(self.packets(), self.from.iter().copied());
+            self.senders.count(self.packets(), self.index.iter());
             self.changes_left = self.packets().div_ceil(RECOUNT_DIVISOR);
         }
-        Some(self.senders.rank(sender, network))
+        Some(self.senders.rank(sender, side))
     }
 
     /// What they will take in the retransmit buffer.
@@ -71,96 +97,134 @@ impl Queue {
 
     pub fn push(&mut self, it: Waiting) {
         let bytes = HEADER_BYTES + it.packet.len();
-        if self.blocks.back().is_none_or(|block| block.capacity() - block.len() < bytes) {
+        let fits = |block: &[u8], capacity| block.len() <= u16::MAX.into() && block.len() + bytes <= capacity;
+        if !self.blocks.back().is_some_and(|block| fits(&block.bytes, block.bytes.capacity())) {
             let mut block = self.spares.take();
             // Two of these fit at least, so that little is left over.
             block.reserve_exact(BLOCK_BYTES.max(2 * bytes));
-            self.blocks.push_back(block);
+            self.blocks.push_back(Block { bytes: block, packets: 0 });
         }
+        let number = self.first_block.wrapping_add(self.blocks.len() as u32 - 1);
         let block = self.blocks.back_mut().expect("there is one with room");
+        let Waiting { arrived_at, sender, slot, side, packet, .. } = it;
+        let (length, start) = (packet.len() as u16, block.bytes.len() as u16);
+        self.index.push_back(Entry { arrived_at, sender, slot, side, length, block: number, start });
         let unread_ms = it.unread_for.as_micros().div_ceil(1000).min(u16::MAX.into()) as u16;
-        let mut header = [0; HEADER_BYTES];
-        header[..8].copy_from_slice(&it.arrived_at.as_nanos().to_le_bytes());
-        header[8..10].copy_from_slice(&unread_ms.to_le_bytes());
-        header[10..14].copy_from_slice(&it.slot.0.to_le_bytes());
-        header[14..16].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
-        header[16] = it.has_left_overload.into();
-        block.extend_from_slice(&header);
-        block.extend_from_slice(it.packet);
-        self.from.push_back((it.sender, it.side));
+        let [low, high] = unread_ms.to_le_bytes();
+        block.bytes.extend_from_slice(&[low, high, it.has_left_overload.into()]);
+        block.bytes.extend_from_slice(packet);
+        block.packets += 1;
         self.changes_left = self.changes_left.saturating_sub(1);
-        self.bytes += ENTRY_BYTES + it.packet.len();
+        self.bytes += ENTRY_BYTES + packet.len();
     }
 
     /// The oldest.
     #[inline]
     pub fn front(&self) -> Option<Waiting<'_>> {
-        let &(sender, side) = self.from.front()?;
-        let (header, rest) = self.blocks.front()?[self.start..].split_first_chunk::<HEADER_BYTES>()?;
-        let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
-        Some(Waiting {
-            arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
-            unread_for: Duration::from_millis(short(8).into()),
-            has_left_overload: header[16] != 0,
-            slot: SlotId(u32::from_le_bytes(*header[10..].first_chunk()?)),
-            sender,
-            side,
-            packet: &rest[..short(14).into()],
-        })
+        self.index.front().map(|entry| self.read(entry))
+    }
+
+    #[inline(always)]
+    fn read(&self, &Entry { arrived_at, sender, slot, side, length, block, start }: &Entry) -> Waiting<'_> {
+        let block = &self.blocks[block.wrapping_sub(self.first_block) as usize];
+        let (header, packet) =
+            block.bytes[usize::from(start)..][..HEADER_BYTES + usize::from(length)].split_at(HEADER_BYTES);
+        let unread_for = Duration::from_millis(u16::from_le_bytes([header[0], header[1]]).into());
+        Waiting { arrived_at, unread_for, has_left_overload: header[2] != 0, slot, sender, side, packet }
     }
 
     /// Forgets the oldest.
     pub fn pop(&mut self) {
-        let Some(length) = self.front().map(|it| it.packet.len()) else { return };
-        self.from.pop_front();
+        let Some(entry) = self.index.pop_front() else { return };
         self.changes_left = self.changes_left.saturating_sub(1);
-        self.bytes -= ENTRY_BYTES + length;
-        self.start += HEADER_BYTES + length;
-        // Each length leads to the next packet, and a long queue has left the cache.
-        self.blocks
-            .front()
-            .into_iter()
-            .for_each(|block| prefetch::item(block, self.start + READ_AHEAD_BYTES));
-        if let Some(block) = self.blocks.pop_front_if(|block| block.len() == self.start) {
-            self.spares.put(block);
-            self.start = 0;
+        self.free(&entry);
+    }
+
+    /// For a packet that has left the index.
+    #[inline]
+    fn free(&mut self, entry: &Entry) {
+        self.bytes -= ENTRY_BYTES + usize::from(entry.length);
+        let block = &mut self.blocks[entry.block.wrapping_sub(self.first_block) as usize];
+        block.packets -= 1;
+        // A long queue has left the cache.
+        prefetch::item(&block.bytes, usize::from(entry.start) + READ_AHEAD_BYTES);
+        while let Some(block) = self.blocks.pop_front_if(|block| block.packets == 0) {
+            self.spares.put(block.bytes);
+            self.first_block = self.first_block.wrapping_add(1);
         }
     }
 
     /// Offers each packet to `take`, oldest first, and forgets those that it takes.
-    pub fn give_up(&mut self, mut take: impl FnMut(Waiting) -> bool) {
-        let mut all = std::mem::take(self);
-        while let Some(it) = all.front() {
-            if !take(it) {
-                self.push(it);
+    pub fn give_up(&mut self, take: impl FnMut(Waiting) -> bool) {
+        self.give_up_with(&mut Self::default(), take);
+    }
+
+    /// The same for two queues together.
+    pub fn give_up_with(&mut self, other: &mut Self, mut take: impl FnMut(Waiting) -> bool) {
+        let mut offer = |queue: &mut Self, (seen, kept): &mut (usize, usize)| {
+            let entry = queue.index[*seen];
+            *seen += 1;
+            if take(queue.read(&entry)) {
+                queue.free(&entry);
+            } else {
+                queue.index[*kept] = entry;
+                *kept += 1;
             }
-            all.pop();
+        };
+        let (mut own, mut others) = ((0, 0), (0, 0));
+        loop {
+            let until = self.index.get(own.0).map(|it| it.arrived_at);
+            while other.index.get(others.0).is_some_and(|it| until.is_none_or(|at| it.arrived_at < at)) {
+                offer(other, &mut others);
+            }
+            if until.is_none() {
+                break;
+            }
+            offer(self, &mut own);
         }
+        for (queue, (_, kept)) in [(self, own), (other, others)] {
+            queue.index.truncate(kept);
+            queue.forget_senders();
+            queue.close_gaps();
+        }
+    }
+
+    /// The store counts only the packets that wait, so those that have left must not keep much memory.
+    fn close_gaps(&mut self) {
+        if self.blocks.iter().map(|it| it.bytes.len()).sum::<usize>() > 2 * self.bytes {
+            let all = std::mem::take(self);
+            all.index.iter().for_each(|entry| self.push(all.read(entry)));
+        }
+    }
+
+    fn forget_senders(&mut self) {
+        (self.senders, self.changes_left) = (Senders::default(), 0);
     }
 
     /// Adds another queue's packets, each at its place in the order of arrival.
     pub fn merge(&mut self, other: Self) {
-        if other.from.is_empty() {
+        if other.index.is_empty() {
             return;
         }
-        Self::interleave([std::mem::take(self), other], |it| self.push(it));
-    }
-
-    /// Shows the packets of both in order of arrival.
-    pub fn interleave(mut both: [Self; 2], mut show: impl FnMut(Waiting)) {
-        let arrival = |queue: &&mut Self| queue.front().map_or(Time::NEVER, |it| it.arrived_at);
-        while let Some(older) = both.iter_mut().min_by_key(arrival)
-            && let Some(it) = older.front()
-        {
-            show(it);
-            older.pop();
+        // The index is a ring, and goes round once.
+        let mut left = self.index.len();
+        for entry in &other.index {
+            let older = self.index.range(..left).take_while(|it| it.arrived_at <= entry.arrived_at).count();
+            self.index.rotate_left(older);
+            left -= older;
+            self.push(other.read(entry));
         }
+        self.index.rotate_left(left);
+        self.forget_senders();
     }
 
     /// Frees the blocks that it has not needed since the last call. Returns all the bytes freed since then.
     pub fn shrink(&mut self) -> usize {
         self.blocks.shrink_to(2 * self.blocks.len());
-        self.from.shrink_to(2 * self.from.len());
+        // A flood's queue swings by half, and to shrink its index takes milliseconds.
+        if self.index.capacity() > 4 * self.index.len() {
+            self.index.shrink_to(2 * self.index.len());
+        }
         self.spares.shrink()
     }
 }
@@ -228,6 +292,36 @@ mod tests {
             }
             assert!(!queue.rank_of_front().unwrap().is_heavy, "with a quarter of the queue, {stops_at}");
         }
+    }
+
+    #[test]
+    fn packets_that_stay_are_not_copied_when_others_come_and_go() {
+        let mut queue = queue_of((1..1000).map(|n| 2 * n));
+        let place = |queue: &Queue| queue.front().unwrap().packet.as_ptr();
+        let before = place(&queue);
+        queue.give_up(|it| it.slot.0 % 8 == 0);
+        queue.merge(queue_of((1..1000).map(|n| 2 * n + 1)));
+        assert_eq!(place(&queue), before);
+        assert_eq!(numbers_in(queue), Vec::from_iter((2..2000).filter(|n| n % 8 != 0)));
+    }
+
+    #[test]
+    fn packets_that_have_left_keep_no_more_memory_than_those_that_stay() {
+        let mut queue = queue_of(1..2000);
+        queue.give_up(|it| it.slot.0 % 20 != 1);
+        assert!(queue.blocks.len() * BLOCK_BYTES < 2 * queue.bytes());
+        assert_eq!(numbers_in(queue), Vec::from_iter((1..2000).step_by(20)));
+    }
+
+    #[test]
+    fn two_queues_give_up_their_packets_in_order_of_arrival() {
+        let (mut one, mut other, mut offered) = (queue_of([1, 4, 5]), queue_of([0, 2, 3, 6]), Vec::new());
+        one.give_up_with(&mut other, |it| {
+            offered.push(it.slot.0);
+            it.slot.0 % 2 == 0
+        });
+        assert_eq!(offered, [0, 1, 2, 3, 4, 5, 6]);
+        assert_eq!([one, other].map(numbers_in), [vec![1, 5], vec![3]]);
     }
 
     #[test]
