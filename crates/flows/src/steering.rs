@@ -23,8 +23,9 @@ use crate::service_ports::is_always_a_service;
 /// IPv4, with a header of five words.
 const NO_OPTIONS: u8 = 0x45;
 const IP_BYTES: u32 = size_of::<ipv4::Header>() as u32;
-/// An ordinary packet has room for TCP's header, whatever its protocol.
-const HEADER_BYTES: usize = size_of::<ipv4::Header>() + size_of::<tcp::Header>();
+/// An ordinary packet has room for UDP's header, whatever its protocol.
+const HEADER_BYTES: usize = size_of::<ipv4::Header>() + size_of::<udp::Header>();
+const TCP_HEADER_BYTES: usize = size_of::<ipv4::Header>() + size_of::<tcp::Header>();
 /// SipHash ends its input with the length in bytes: of a client's address and port, or of a protocol and two such ends.
 const CLIENT: u64 = 6 << 56;
 const CONNECTION: u64 = 13 << 56;
@@ -45,6 +46,8 @@ const USUAL_FLAGS: u32 = {
 pub struct Ordinary<'a> {
     from: Network,
     headers: &'a [u8; HEADER_BYTES],
+    /// See [`Columns::tcp`]. Zero if it is too short for TCP, as a flood's datagrams often are.
+    tcp: u32,
     bytes: usize,
 }
 
@@ -79,13 +82,19 @@ impl Policy {
     /// None if the packet needs more than [`SlotBatch`] knows, or a route to say whose it is.
     #[inline(always)]
     pub fn read_ordinary<'a>(&self, from: Network, packet: &'a [u8]) -> Option<Ordinary<'a>> {
-        let headers = packet.first_chunk()?;
+        let (headers, tcp) = match packet.first_chunk::<TCP_HEADER_BYTES>() {
+            Some(all) => (all.first_chunk()?, u32::from_le_bytes(all.as_chunks().0[8])),
+            None => {
+                std::hint::cold_path();
+                (packet.first_chunk()?, 0)
+            }
+        };
         let (ip, _) = ipv4::Header::ref_from_prefix(headers).ok()?;
         let is_ordinary = ip.version_and_words == NO_OPTIONS
             && !ip.is_fragment()
             && ip.protocol != Protocol::Icmp as u8
             && from.0 < self.first_routed_network();
-        is_ordinary.then_some(Ordinary { from, headers, bytes: packet.len() })
+        is_ordinary.then_some(Ordinary { from, headers, tcp, bytes: packet.len() })
     }
 
     /// Where tenants have names, only a route says whose a packet is. As one comparison, that takes no branch on the side.
@@ -129,7 +138,7 @@ impl SlotBatch {
         let (Columns { ip, ports, udp, tcp, bytes, from }, lane) = (&mut self.columns, self.count);
         self.tags[lane] = tag;
         ip.iter_mut().enumerate().for_each(|(word, column)| column[lane] = packet.word(word));
-        [ports[lane], udp[lane], tcp[lane]] = [packet.word(5), packet.word(6), packet.word(8)];
+        [ports[lane], udp[lane], tcp[lane]] = [packet.word(5), packet.word(6), packet.tcp];
         (bytes[lane], from[lane]) = (packet.bytes as u32, packet.from.0);
         self.count = lane + 1;
     }
@@ -358,12 +367,13 @@ mod tests {
             destination in prop_oneof![Just(PUBLIC.to_bits()), 0xb000_0000..0xe000_0000_u32],
             ports in [prop_oneof![Just(50_000), any::<u16>()], prop_oneof![Just(8080), any::<u16>()]],
             is_tcp in any::<bool>(),
+            payload_bytes in 0..=12_usize,
         ) -> (Network, Vec<u8>) {
             let (ip, mut packet) = (PacketBuilder::ipv4(source.to_be_bytes(), destination.to_be_bytes(), 9), Vec::new());
             if is_tcp {
                 ip.tcp(ports[0], ports[1], 1, 1000).ack(1).write(&mut packet, &[]).unwrap();
             } else {
-                ip.udp(ports[0], ports[1]).write(&mut packet, &[7; 12]).unwrap();
+                ip.udp(ports[0], ports[1]).write(&mut packet, &vec![7; payload_bytes]).unwrap();
             }
             (side.into(), packet)
         }
@@ -391,6 +401,23 @@ mod tests {
                 batch.push(0, policy.read_ordinary(Network::OUTSIDE, &packet).unwrap());
                 let (_, slot) = batch.take_slots(&policy).next().unwrap();
                 assert_eq!(slot.is_none(), martians.contains(&address), "{address:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn an_empty_datagram_is_ordinary_and_no_packet_that_is_cut_short_gets_a_slot() {
+        let config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
+        let (policy, mut batch) = (Policy::new(&config), SlotBatch::new(config.hash_key));
+        let (ip, mut datagram, mut segment) = (|| PacketBuilder::ipv4([1; 4], [9; 4], 9), vec![], vec![]);
+        ip().udp(1, 2).write(&mut datagram, &[]).unwrap();
+        ip().tcp(1, 2, 3, 4).syn().write(&mut segment, &[]).unwrap();
+        for whole in [datagram, segment] {
+            for packet in (HEADER_BYTES..=whole.len()).map(|length| &whole[..length]) {
+                batch.push(0, policy.read_ordinary(Network::OUTSIDE, packet).unwrap());
+                let (_, slot) = batch.take_slots(&policy).next().unwrap();
+                assert_eq!(slot.is_some(), packet.len() == whole.len());
+                assert_eq!(slot, policy.steer(Network::OUTSIDE, packet).ok());
             }
         }
     }
