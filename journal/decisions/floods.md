@@ -78,6 +78,30 @@ Stock Linux hosts sent 40,000 SYNs or 120,000 new UDP flows a second at a tier o
 
 The cost to a calm link is two more comparisons for each batch, or one for each packet on a link by UDP. A small tier also counts packets while over a quarter of a window is in use. None of that has been timed.
 
+### Where a request waits
+Each switch logged how long every packet of the tenant lay in its socket and in its queue, how long each release took, and its windows. The builds had no profile.
+
+| cause | how long | what was done |
+| --- | --- | --- |
+| At each release, every switch copied the flood's whole queue of 100,000 to 700,000 packets, to take out those of a few slots. | 2 to 30 ms, ten times a second | The order of a queue is now an index, and only that is rewritten. Beside floods from one source, 278 of 284 releases took under 5 ms, and the longest 8. |
+| Each such stall idled the worker. That doubled the flood's part of the window, and ended the overload, so nothing was shed and the queue grew. | The part reached 30 to 97%, which is up to 29 ms at each crossing. | Only the stalls were shortened. |
+| Beside UDP from one source, each switch is offered 3 million packets a second, and its core is 75 to 95% full. After any hitch the socket takes long to empty. | Up to 260 ms at each crossing | Ranking took a sixth of the switch's time, and a run of one sender's packets is now ranked once. Empty datagrams missed the fast path, which took another sixth, and now take it. |
+| A flood that grows through 1 to 1.5 times the capacity has no queue until packets are shed. | 200 ms, with requests of up to 155 ms | Nothing. |
+
+The index alone was compared with the old queue in `flooded-vip:udp-1`, four runs each, side by side. One run of each fell on cores that something else was using, and is left out.
+
+| | longest request in the flood (ms) | in the drain |
+| --- | --- | --- |
+| old queue | 731, 610, 702 | 126, 126, 221 |
+| index | 542, 403, 462 | 141, 91, 80 |
+
+The same case had taken 76 ms in the flood in an earlier run of the old queue, so runs differ far more than these two builds do. The other two changes were not timed alone.
+
+Three changes of policy were tried on top, in one run each of `udp-1` and `handshakes-1`. The first shed at most 4,096 packets in a turn. The others added a part that falls four times as fast, or one that never exceeds a quarter.
+With the faster fall `handshakes-1` held, at 43 ms. None helped `udp-1`, whose wait is in the socket, and two of the six runs fell on the crowded cores. That is too little to choose by, so none was kept.
+
+**A wrong guess** was that the flood's part of the window was the main cause. It is mostly a result of the switch's stalls.
+
 ### What still stands in the way
 - A link has one flood. Two at once, or one that is spread over several addresses, are shed first but are waited behind. So is one with under three quarters of the packets.
 - With 20 switches or more, the simulator's first requests take 66 to 160 ms.
