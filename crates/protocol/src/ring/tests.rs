@@ -72,6 +72,16 @@ fn a_ring_that_is_often_empty_keeps_to_its_first_words() {
     assert!(ring.packets.words()[32..].iter().all(|word| word.load(Ordering::Relaxed) == 0));
 }
 
+#[test]
+#[should_panic(expected = "written over this switch's ring")]
+fn a_switch_whose_own_runs_were_written_over_stops_rather_than_take_them_back() {
+    let (mut writer, _reader, ring) = ends();
+    send(&mut writer, 1);
+    let header = RunHeader { bytes: 512, packets: 1, ..RunHeader::default() };
+    Runs::of(&ring.packets, ring.capacity().unwrap()).write_header(Position::default(), header);
+    writer.take_back();
+}
+
 /// The numbers of the packets in each run, which come back without their padding.
 fn runs_taken_back(writer: &mut Writer, packet: impl Fn(u32) -> Vec<u8>) -> Vec<Vec<u32>> {
     let numbers = |run: &Run| {
