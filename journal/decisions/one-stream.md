@@ -77,6 +77,33 @@ Small tiers are as they were. `eighth-vxlan`, which has plain VXLAN and mixed si
 | ad4df48b | 1,964 + 1,689 (12, failed), 1,970 + 1,696 (12), 1,705 + 1,512 (0) |
 | e44c2463 | 2,070 + 1,657 (54, failed), 1,638 + 1,506 (5), 1,711 + 1,590 (0) |
 
+## The highest rate, and twice that
+
+These are all the runs of 6bdc14cf on family 25, with the profile of 40257b9b. The rates took turns, each with a fresh seed, and ad4df48b was not run beside them. None lost or shed a packet.
+
+| Mpps, whole scenario | stolen, s | ns: instance + switch + runner | idle cores | settled, s | longest delay of a moved flow, ms | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 12.5 | 41 | 1,010 + 734 + 355 | 2 | 5.7, 7.3 | 154 | fail |
+| 12.5 | 32 | 1,011 + 737 + 357 | 2 | 6.9, 5.9 | 120 | fail |
+| 12.5 | 20 | 979 + 716 + 346 | 3 | 5.7, 6.0 | 118 | fail |
+| 10 | 48 | 1,156 + 864 + 377 | 4 | 4.4, 3.5 | 207 | fail |
+| 10 | 27 | 1,144 + 844 + 373 | 5 | 2.8, 3.3 | 66 | fail |
+| 10 | 0 | 931 + 715 + 303 | 10 | 2.2, 2.2 | 44 | pass |
+
+**10 Mpps passed on a host from which nothing was stolen, and 12.5 was missed.** That is a sixth of [the roofline](#the-roofline). The highest rate that has passed every run is 5 Mpps, five times of five at 40257b9b. Nothing between those two was tried.
+
+The same tier of 40 instances was then offered twice its rate for 2 s, with no scale.
+
+| Mpps | stolen, s | Mpps delivered late in the surge | longest delay, ms | the runner's own lateness, ms | longest delay 0.5 to 1 s afterwards, and from then on |
+| --- | --- | --- | --- | --- | --- |
+| 7.5 → 15 | 21 | 14.9 | 69 | 18 | 37, 44 ms |
+| 7.5 → 15 | 11 | 15.1 | 86 | 25 | 35, 34 ms |
+| 10 → 20 | 5 | 17.7 | 699 | 632 | 132, 37 ms |
+
+So it does not collapse, and is back within a second. But the host is what fills, and the runner is on it. The surplus waits there and is never shed, so a longer surge takes longer to clear, and these runs say nothing of shedding.
+One run on family 26 shows that: the traced build of [the runs on real hosts](../runs/real-network.md#tracing-those-failures), with no profile, went from 20 to 40 Mpps for 3 s. It delivered 22 to 25 in the surge and 19 to 24 in the 3 s after it,
+so it had not caught up. It was stopped in its sweep after 110 s, with no report, and why the sweep had not ended is not known.
+
 ## The form of the multiplexer
 
 A switch's death must cost only its own share, and so must any other single process's.
@@ -109,6 +136,6 @@ We had also believed that [the scheduler does not help on UDP](windows-by-core.m
   would go. To gain more, a worker must send all of a host's together. The multiplexer would also need a port that other hosts can reach.
 - **Rarer acknowledgements.** The windows, the probes and the rules for successors all go by their 64 ms.
 - **Leases for each host.** They would return about a core, and change who votes.
-- The whole scenario has not run on the build that landed, and nothing has measured the recovery from an overload.
+- No run has overloaded the large tier from other hosts, which alone would show how it sheds and recovers.
 - No test freezes or kills `ferry multiplexer` under a real tier. Its unit tests do both, on real sockets.
 - The simulator does not model the multiplexer. To it that is a network which delays, loses and reorders.
