@@ -11,7 +11,7 @@ remedy = "Filter the forged packets upstream."
 
 # forged-strays: forged packets in a server's name keep tenants from that server
 
-Part of it is mended. 
+Part of it is mended: such flows have a bounded share of the ports and of the room. New flows to the server that is named are still refused.
 
 ## Why this is still a bug
 
@@ -46,7 +46,7 @@ Reasoned. In a slot that has that many honest listeners, their servers get no ne
 - Expected to fail: `forged_strays_do_not_keep_tenants_from_a_server_for_ever` and `after_a_death_a_trickle_in_a_resolvers_name_does_not_keep_tenants_from_it` in `crates/flows/tests/slot/streams.rs`.
 
 ## Known issue
-Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once such flows have a third of the pool, new flows to that server are refused. After an instance's death such a forger can keep new UDP to any server out of that instance's slots. To hold the ports of a server on port 53 or 123 takes 13,000 packets a second for each address, but to bar it after a death takes one for each slot every few seconds. Filter the forged packets upstream, and the ports come free within four minutes.
+Someone who forges the address and port of a UDP server that tenants use, at 640 packets a second for each public address, keeps every flow to that server from ending. Once such flows have a third of the pool, new flows to that server are refused. After an instance's death such a forger can have each new UDP flow to a server refused once in that instance's slots, which keeps out a client that never tries again from the same port. Real DNS and NTP queries pass. To hold the ports of a server on port 53 or 123 takes 13,000 packets a second for each address, but to bar it after a death takes one for each slot every few seconds. Filter the forged packets upstream, and the ports come free within four minutes.
 
 ## Review
 The review added the bound, and tested it in slots alone, with one forged server and with 500.

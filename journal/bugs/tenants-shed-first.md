@@ -15,13 +15,13 @@ remedy = "Filter the flood upstream, or scale out."
 A review found it by reading, and a unit test confirms the ranking. The loss has not been measured on a tier.
 
 ## Cause
-Once a named tenant has packets in a queue, each tenant's packets count as one sender. Packets from outside still count by their sources. So a tenant with a tenth of the queue outweighs each
-source of a flood that has the rest, and gets the shorter deadline. The heaviest sender loses everything before the next loses anything. Without named tenants, all would lose alike.
+Once a named tenant has packets in a queue, each tenant's packets count as one sender. Packets from outside counted only by their sources. So a tenant with a tenth of the queue outweighed each
+source of a flood that had the rest, and got the shorter deadline. The heaviest sender loses everything before the next loses anything. Without named tenants, all would lose alike.
 
 For the same reason, an ordinary overload falls on what the largest tenant sends before it touches the replies of many servers.
 
 ## Fix
-A flood of one address is mended. Beside named tenants, all the packets of one protocol that rare sources send to one public address count as one sender, as a tenant's do. See [the decision](../decisions/floods-and-crowded-hosts.md).
+A flood of one address is mended. Beside named tenants, all the packets of one protocol that go to one public address count as one sender, as a tenant's do, whatever their sources. See [the decision](../decisions/floods.md#the-wait).
 
 So is a large flood of many addresses, and one in a protocol that the inside sends little of. Beside named tenants, the rare sources of one protocol count as one sender as far as the outside's packets are more than twice the inside's, since those cannot all be replies.
 A tenant with a fifth of the queue now goes after a flood of 16 addresses that has the rest.
