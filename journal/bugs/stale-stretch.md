@@ -11,7 +11,7 @@ Seed 1900000048, on a tree that was not committed, delayed a packet by 256 ms in
 A link stretches its window while packets wait for an idle worker, as on a long path. That faded by only a sixteenth of the time that passed, so an overload some seconds later filled the stretched window. That this was the seed's cause is inferred from the pace at which its queue shrank.
 
 ## Fix
-While no packet waits, each acknowledgement limits the stretch to twice its own round trip.
+While no packet waits, each acknowledgement limits the stretch to twice its own round trip. A ring has no such acknowledgements, so a link that goes back to its ring drops the stretch. Without that, the same test took 263 ms on rings.
 
 ## Cost
 A link whose path is long only now and then has to stretch its window again each time.

@@ -201,6 +201,9 @@ impl Link {
                 return Time::NEVER;
             }
         }
+        if ring.is_spilling {
+            self.admission.note_short_path(Duration::ZERO);
+        }
         let from = if ring.is_spilling || ring.is_full { 0 } else { self.sent };
         (ring.is_spilling, ring.is_returning) = (false, false);
         if ring.writer.is_empty() {
