@@ -81,6 +81,7 @@ Each such abort sets a gap of 100 ms or doubles it, and a flip takes an eighth o
 | **Ask whether the pings were dropped or only late** | Chosen. |
 
 A limit drops a ping and its first repeat. A stalled path delivers them late, and a path that is slightly lossy drops one of them. So a source that gets an answer to either, within a second of the abort, tells the leader.
+An answer that later ones have overtaken counts too, since answers come by different switches. A first version ignored those, took five of seven aborts in one stall for drops, and so took 1.95 s for one scale of the race on rings.
 The leader still slows down at once, since a router must not stay over its limit. It drops the gap, and sets none, while half or more of the operation's aborts are known to have been for late answers. No rule of order changed.
 
 In the simulator, paths took 4 to 12 ms, 2% of the switches' datagrams were lost, and some paths stalled for 40 to 140 ms about every 20 ms. Each figure is one scale, in seconds.

@@ -49,8 +49,8 @@ pub struct Path {
     pub answered: u64,
     /// The first two to be sent since the last answer.
     first_two: [Option<u64>; 2],
-    /// The last that was answered though those two before it had not been.
-    answered_after_drops: u64,
+    /// The last two of those that seem to have been dropped, and the later one that was answered instead.
+    dropped: Option<([u64; 2], u64)>,
     /// Whether to send one at once.
     pub wanted: bool,
     pub wants_pair: bool,
@@ -126,7 +126,13 @@ impl Path {
     /// over its limit drops the repeat too.
     pub fn was_only_late(&self, number: u64) -> bool {
         let is_repeated = self.first_two[1].is_some();
-        self.answered_after_drops < number && (self.answered >= number || !is_repeated)
+        self.dropped.is_none_or(|(_, answered)| answered < number)
+            && (self.answered >= number || !is_repeated)
+    }
+
+    /// Answers come by different switches, so those that a stall has kept back may come in any order.
+    pub fn note_overtaken_answer(&mut self, number: u64) {
+        self.dropped.take_if(|(two, _)| two.contains(&number));
     }
 
     /// Has a probe sent.
@@ -225,8 +231,10 @@ impl Path {
             self.pair_answered_at = self.answered_at;
         }
         self.answered = barrier_ping.number;
-        if std::mem::take(&mut self.first_two)[1].is_some_and(|second| second < self.answered) {
-            self.answered_after_drops = self.answered;
+        if let [Some(first), Some(second)] = std::mem::take(&mut self.first_two)
+            && second < self.answered
+        {
+            self.dropped = Some(([first, second], self.answered));
         }
         self.is_held_up = false;
         self.note_next_hop_answers(now, barrier_ping);
