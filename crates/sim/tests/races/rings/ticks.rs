@@ -95,6 +95,10 @@ fn crowded_by_udp() -> Script {
 
 #[test]
 fn a_large_tiers_links_send_on_every_other_tick_and_may_share_datagrams_only_meanwhile() {
+    // Rings take no datagrams.
+    if on_rings() {
+        return;
+    }
     let mut script = crowded_by_udp();
     let shares = |script: &mut Script| {
         let switch = script.world.nodes.iter_mut().find(|node| Site::from(node.id) == SWITCHES[0]).unwrap();
