@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread;
 use std::time::Duration;
 
@@ -124,6 +125,21 @@ impl Hosts {
             }
         }
         passed
+    }
+
+    /// Runs `test` while an open flow goes on sending, so that it cannot expire. It must keep its `mapping` to the end.
+    pub fn while_sending(&self, tenant: SocketAddrV4, mapping: SocketAddrV4, test: impl FnOnce()) {
+        let check = || assert_eq!(self.open(tenant), mapping, "the tier has lost a flow");
+        thread::scope(|scope| {
+            let (_running, ended) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while ended.recv_timeout(Duration::from_millis(100)) == Err(RecvTimeoutError::Timeout) {
+                    check();
+                }
+            });
+            test();
+        });
+        check();
     }
 
     /// Runs `test` while other flows open and are kept busy.
