@@ -1,8 +1,17 @@
 +++
-status = "mended"
+status = "open"
+severity = "low"
+breaks = []
+harm = "security"
+summary = "For one UDP timeout a successor refuses every unknown datagram for a VIP with an ICMP error, which a forger can aim at a third party."
+when = "An instance has died within the last UDP timeout, which is two minutes by default."
+effect = "Its slots answer every unknown datagram for a VIP with an ICMP error, with no limit on the rate. A forger can aim those at a third party."
+remedy = "Filter forged sources at the outside router."
 +++
 
 # heir-reflects: an heir answered forged TCP segments with no limit
+
+That is mended for TCP and for public ports. The refusals of a UDP quarantine at a VIP's address still have no limit.
 
 ## How it showed
 
@@ -18,7 +27,11 @@ Only servers send to a public port, and each port had one flow at most. So a slo
 A tenant is told on its own side, with no limit, so a forger who spends them delays no client's reset.
 
 At a VIP the sender is the client, and nobody else can tell it. So a slot sends as many free resets as it has room for flows, and as many ICMP errors. After that each worker answers every network
-(a /24, or a /48 in IPv6) at `limits.stray_replies_per_s`, as DNS servers limit their responses. A client counts as told only if its error was sent, so the limit lets in no flow that was not refused.
+(a /24, or a /48 in IPv6) at `limits.stray_replies_per_s`, as DNS servers limit their responses.
+
+The refusals of a quarantine are exempt. They had the same rate at first, and that gave a wrong answer: when the quarantine ends, every client is admitted, whether or not it has been told.
+Beside a forger in their /24, 64 of the 73 clients that got another backend had never had an error (the case `untold:forger`). A limit there would have to prolong the quarantine for as long as it withholds refusals.
+A forger could then bar his victim's network for as long as he sends, so that has not been built.
 
 | option | why not |
 | --- | --- |
@@ -41,9 +54,10 @@ draws 205,000 answers a second from a worker at the default, and above that rate
 - `what_comes_to_one_port_keeps_no_other_ports_server_from_being_told` in `crates/flows/tests/slot/replies.rs`
 - `nor_does_it_send_more_from_a_vip_than_a_dead_owner_had_room_for` in `crates/flows/tests/slot/replies.rs`
 - `a_forger_at_a_vip_keeps_no_other_network_from_being_told_and_delays_his_victim_only_while_he_sends` in `crates/flows/tests/slot/replies.rs`
-- `a_client_whose_refusal_was_over_the_rate_is_not_let_in_until_it_has_had_one` in `crates/flows/tests/slot/retries.rs`
+- `a_forger_in_its_network_keeps_no_client_from_being_refused_before_it_is_let_in` in `crates/flows/tests/slot/retries.rs`
+- `nor_does_it_refuse_more_datagrams_at_a_vip_than_a_dead_owner_had_room_for` in `crates/flows/tests/slot/replies.rs`, expected to fail
 
-The limit at VIPs has run only in those tests. In the case `heir-reflects`, 20,000 forged segments at one public port drew 20,000 resets. Now they draw 1,422, and 200 of 200 clients are reset afterwards.
+In the case `heir-reflects`, 20,000 forged segments at one public port drew 20,000 resets. Now they draw 1,422, and 200 of 200 clients are reset afterwards.
 
 ## Review
 

@@ -113,7 +113,7 @@ What is not yet traced has no test, since nobody could make it happen again or s
 | There is no quota: one host that scans can use up the pool | Open: [port-scan](../bugs/port-scan.md) |
 | A flood of refused DNS takes 60% of a core | Open, for what it does to other tenants: [worn-out-server](../bugs/worn-out-server.md) |
 | Half-open flows are never evicted | Open: [syn-flood](../bugs/syn-flood.md) |
-| An heir reflects resets with no limit | Mended: [heir-reflects](../bugs/heir-reflects.md) |
+| An heir reflects resets with no limit | Open for UDP: [heir-reflects](../bugs/heir-reflects.md) |
 | A neighbour on a ring can claim false demand | Open: [false-demand](../bugs/false-demand.md) |
 | A flood of TLS greetings keeps new connections out, and one at a fabric port fills its socket | Not yet traced: [only reasoned](../decisions/trust.md#what-this-does-not-do) |
 | Switches and instances share one secret, certificates cannot be revoked, and the edge is plain VXLAN | Not a bug: nothing else is promised |

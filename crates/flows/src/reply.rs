@@ -6,6 +6,7 @@
 //!
 //! A successor owes an answer to each of a dead owner's flows, and cannot tell those from forged ones. Once it has sent as
 //! many as it could owe, a VIP's clients have that rate for each of their networks. So a forger delays only his victim's answers.
+//! That is not so for a UDP client of a VIP. If it had no answer by the end of the quarantine, it would be remapped in silence.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
@@ -89,7 +90,8 @@ impl Context {
         }
         // A flow that is refused for want of room has not been remapped, whoever owned it before.
         let is_owed = is_owed && !matches!(reason, Discard::VipFull | Discard::TableFull);
-        if is_owed && owed == Owed::AtRate && !self.take_answer_for(sent.source.ip()) {
+        let may_wait = owed == Owed::AtRate && (is_stray || key.kind.protocol() == Protocol::Tcp);
+        if is_owed && may_wait && !self.take_answer_for(sent.source.ip()) {
             return Verdict::Discard(if is_stray { Discard::RateLimited } else { reason });
         }
         if key.way == Way::ToVip && !is_stray && !is_owed {

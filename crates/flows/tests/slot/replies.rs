@@ -111,9 +111,9 @@ fn a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_
         let errors = answered(tier, Outside, |n| udp(nth(SERVER, n), port));
         [errors, answered(tier, Outside, |n| tcp(nth(SERVER, n), port, ACK, 0, 0))]
     };
-    assert_eq!(floods(tier), [1200, 1000]);
+    assert_eq!(floods(tier), [FLOOD, 1200]);
     tier.wait(Duration::from_secs(1));
-    assert_eq!(floods(tier), [200, 0]);
+    assert_eq!(floods(tier), [FLOOD, 200]);
     assert_eq!(answered(tier, Tenants, |n| tcp(nth(TENANT, n), SERVER, ACK, 0, 0)), FLOOD);
     assert_eq!(answered(tier, Tenants, |n| udp(nth(TENANT, n), SERVER)), FLOOD);
     assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0)), FLOOD);
@@ -156,6 +156,16 @@ fn a_forger_at_a_vip_keeps_no_other_network_from_being_told_and_delays_his_victi
     assert_eq!(floods(tier), [200, 0]);
     tier.wait(Duration::from_secs(1));
     assert_eq!(answered(tier, Outside, |n| tcp(victim(n), VIP, ACK, 0, 0)), 200);
+}
+
+// Known issue: journal/bugs/heir-reflects.md
+#[test]
+#[should_panic(expected = "forged datagrams were answered")]
+fn nor_does_it_refuse_more_datagrams_at_a_vip_than_a_dead_owner_had_room_for() {
+    let tier = &mut Tier::successor(&config(1));
+    tier.cx.flows_per_slot = 1000;
+    let errors = answered(tier, Outside, |n| udp(nth(CLIENT, n), VIP));
+    assert!(errors <= 1000 + 200, "{errors} forged datagrams were answered");
 }
 
 /// Such an error is longer than the segment that draws it.

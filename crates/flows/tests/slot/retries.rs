@@ -314,11 +314,9 @@ fn forged_clients_of_a_vip_take_only_so_much_memory_and_keep_no_tenant_out() {
 }
 
 #[test]
-fn a_client_whose_refusal_was_over_the_rate_is_not_let_in_until_it_has_had_one() {
+fn a_forger_in_its_network_keeps_no_client_from_being_refused_before_it_is_let_in() {
     let (mut tier, datagram) = (successor(&one_vip()), udp(nth(CLIENT, 2000), VIP));
     tier.cx.flows_per_slot = 1000;
     (0..2000).for_each(|n| _ = tier.send(Outside, &udp(nth(CLIENT, n), VIP)));
-    assert_eq!(tier.send(Outside, &datagram).0, Verdict::Discard(Discard::Quarantine));
-    tier.wait(2 * SECOND);
     assert!(retry(&mut tier, Outside, &datagram).is_some());
 }
