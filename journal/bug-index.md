@@ -242,7 +242,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [hairpin-late-answer](bugs/hairpin-late-answer.md): a late DNS answer passed in another VIP's name, and reached another tenant
 - [hairpin-stream](bugs/hairpin-stream.md): A backend's stream to one tenant reached the next tenant that called the same VIP
 - [half-close](bugs/half-close.md): a half-closed connection died after four idle minutes
-- [heir-reflects](bugs/heir-reflects.md): an heir answered forged TCP segments with no limit
+- [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answered forged TCP segments with no limit
 - [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
