@@ -111,9 +111,9 @@ fn a_forger_that_has_spent_those_draws_what_any_owner_sends_and_keeps_no_client_
         let errors = answered(tier, Outside, |n| udp(nth(SERVER, n), port));
         [errors, answered(tier, Outside, |n| tcp(nth(SERVER, n), port, ACK, 0, 0))]
     };
-    assert_eq!(floods(tier), [FLOOD, 1200]);
+    assert_eq!(floods(tier), [1200, 1000]);
     tier.wait(Duration::from_secs(1));
-    assert_eq!(floods(tier), [FLOOD, 200]);
+    assert_eq!(floods(tier), [200, 0]);
     assert_eq!(answered(tier, Tenants, |n| tcp(nth(TENANT, n), SERVER, ACK, 0, 0)), FLOOD);
     assert_eq!(answered(tier, Tenants, |n| udp(nth(TENANT, n), SERVER)), FLOOD);
     assert_eq!(answered(tier, Outside, |n| tcp(nth(CLIENT, n), VIP, ACK, 0, 0)), FLOOD);
@@ -147,13 +147,13 @@ fn a_forger_at_a_vip_keeps_no_other_network_from_being_told_and_delays_his_victi
         let errors = answered(tier, Outside, |n| udp(victim(n), VIP));
         [errors, answered(tier, Outside, |n| tcp(victim(n), VIP, ACK, 0, 0))]
     };
-    assert_eq!(floods(tier), [1200, 1000]);
+    assert_eq!(floods(tier), [FLOOD, 1200]);
     assert_eq!(
         answered(tier, Outside, |n| tcp(nth_of_many(end([11, 0, 0, 1], 0), n), VIP, ACK, 0, 0)),
         FLOOD
     );
     tier.wait(Duration::from_secs(1));
-    assert_eq!(floods(tier), [200, 0]);
+    assert_eq!(floods(tier), [FLOOD, 200]);
     tier.wait(Duration::from_secs(1));
     assert_eq!(answered(tier, Outside, |n| tcp(victim(n), VIP, ACK, 0, 0)), 200);
 }
