@@ -127,6 +127,11 @@ Two things are ours to look into, and neither has been traced:
 - **A scale crawls on such a network.** Of the 346 aborts, 240 were for a next hop that had not answered in time, which slows the whole operation's pace. The old build released without the answer, settled in 3 s, and reordered packets.
 - **A few links were seconds behind with no operation running.** In the second run that was two switches and two workers, for 6.5 s, though no probe took over 0.55 s.
 
+## Tracing those failures
+
+**The question.** Why does the tier shed on this network while its workers have time to spare, and why do single links fall seconds behind? On one machine neither happens, since a datagram costs the network nothing there.
+An eighth of the tier, with all 200 switches, gives each instance and each host the same datagrams. It ran first, and the whole tier only for what that did not show.
+
 The eighth had 5 → 8 → 5 instances, 1.5 million flows and 14 s, on 8 hosts for the switches, 8 for the instances and 4 for the traffic. At 3.1 Mpps an instance has Harborline's load. At 5 Mpps, with eight next hops, it has 1.6 times that.
 The traced build is 92799654, which is 0c27ffd5 with a log of every turn's time and of every link that is over 200 ms behind. It had no profile, and neither had the untraced one, which is of about 53ae5e08.
 "Stolen" is the most that any host of the switches, the instances or the traffic lost to the hypervisor, in cores, over at least 8 s of the run. Each row is one run, and all failed. None doubled, reordered or remapped anything.
@@ -167,3 +172,8 @@ What was wrong in our guesses:
 - **That acknowledgements and probes feed an overload.** Under load, probes were under 8% of the switches' datagrams, and about a tenth of the bundles at most asked for an acknowledgement at once.
 
 The runner had one fault, which made most shed packets read as lost: [unnamed-on-hosts](../bugs/unnamed-on-hosts.md). The table goes by the switches' own counts.
+
+## The runs with the pace mended
+
+**The question.** On hosts that have their cores, does the whole tier carry 25 Mpps across machines with nothing lost, and settle within 5 s, now that late answers no longer slow a scale (12a5c1ea)? And does it when a host loses power in mid-rescale?
+One machine has neither the stalls nor the unequal paths. An eighth of the tier on 22 hosts first finds how large a host must be to keep its cores, and where the network drops.
