@@ -177,3 +177,6 @@ The runner had one fault, which made most shed packets read as lost: [unnamed-on
 
 **The question.** On hosts that have their cores, does the whole tier carry 25 Mpps across machines with nothing lost, and settle within 5 s, now that late answers no longer slow a scale (12a5c1ea)? And does it when a host loses power in mid-rescale?
 One machine has neither the stalls nor the unequal paths. An eighth of the tier on 22 hosts first finds how large a host must be to keep its cores, and where the network drops.
+
+A second small cluster asks whether a host keeps its cores when some are switched off and the others never halt.
+They do, so the whole tier runs once on such hosts, to find what else fails at that size.
