@@ -176,7 +176,63 @@ The runner had one fault, which made most shed packets read as lost: [unnamed-on
 ## The runs with the pace mended
 
 **The question.** On hosts that have their cores, does the whole tier carry 25 Mpps across machines with nothing lost, and settle within 5 s, now that late answers no longer slow a scale (12a5c1ea)? And does it when a host loses power in mid-rescale?
-One machine has neither the stalls nor the unequal paths. An eighth of the tier on 22 hosts first finds how large a host must be to keep its cores, and where the network drops.
+One machine has neither the stalls nor the unequal paths. Small clusters first looked for a host that keeps its cores, since the whole tier costs five times as much to run.
 
-A second small cluster asks whether a host keeps its cores when some are switched off and the others never halt.
-They do, so the whole tier runs once on such hosts, to find what else fails at that size.
+The builds had no profile. Seeds 501 to 503 ran the traced build above, and the others fa01eda0. No run doubled, reordered, remapped or corrupted anything, or had two owners.
+
+### A host that keeps its cores
+
+A small C program stood in for a host of the traffic: each host sent the others 200 datagrams of 2,700 bytes every 10 ms, for 8 or 15 s, with no Ferry running. "Stolen" is in cores, over a host's worst 5 s here, and its worst 5 or 8 s in the later tables.
+
+| hosts | cores, and how they idle | stolen: median, worst | datagrams lost |
+| --- | --- | --- | --- |
+| 190 | 4, three kept awake by a loop, as in run 411 | 0.58, 2.1 | **2.6%** |
+| 190 | 4, two kept awake | 0.16, 2.3 | 4 of 29 million |
+| 190 | 4, which halt | 0.10, 2.1 | none |
+| 28 | 5, which halt | 0.23, 1.8 | none |
+| 28 | 5, two switched off and three kept awake by a loop | 0.01, 0.11 | none |
+| 28 | 5, two switched off and three that poll | 0.00, 0.12 | none |
+| 164 | **5, one switched off and four that poll** | 0.02, 2.0 | 0.16% |
+
+**So the cure of runs 407 to 411 was itself a cause of loss on four cores.** Nearly every host lost the same 0.5 to 0.6 of a core, which fits a quota that the loops and the hypervisor's work on the traffic used up together.
+A core that is switched off leaves room in that quota, and cannot be woken late. The others poll when idle (`guest_halt_poll_ns` and `guest_halt_poll_grow_start` of 50 ms, with no shrinking), so they never halt.
+A few hosts in a hundred still lose much time, and not always the same ones.
+
+These runs are of the eighth above. The first three had 21 hosts of eight cores, and the others 27 of five. Every one failed, if only on `max_pause`.
+
+| seed | Mpps | cores | stolen: median, worst | shed | otherwise lost | settled, s | quiet p50, p99, longest, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 501 | 5 | five of eight kept awake | 1.0, 4.7 | 909,623 | 589,234 | replaced, 11.4 | 26, 158, 434 |
+| 502 | 5 | eight that halt | 1.7, 5.6 | 8,036,858 | 718,328 | replaced, 11.1 | 38, 255, 475 |
+| 503 | 5 | six of eight kept awake | 0.4, 3.0 | 286,347 | 121,251 | 3.4, 2.2 | 18, 81, 250 |
+| 703 | 5 | three that poll | 0, 0.2 | 77,226 | 62,545 | 1.7, 1.5 | 16, 90, 295 |
+| 704 | 5 | three kept awake | 0, 0.3 | 476,378 | 95,778 | 2.0, 1.1 | 20, 152, 529 |
+| 705 | 5 | five that halt | 0.1, 2.9 | 823 | 0 | 0.8, 0.7 | 13, 52, 269 |
+| 706 | 5 | four that poll | 0, 0.8 | 1,149 | 22,690 | 0.8, 1.0 | 15, 54, 255 |
+| 707 | 3.1 | the same, and instances and traffic kept to two of them | 0, 0.7 | **0** | **0** | 0.6, 0.8 | 17, 39, 107 |
+| 708 | 5 | the same, and interrupts kept off those two | 0, 0.3 | **0** | **0** | 0.6, 0.7 | 15, 41, 173 |
+| 709 | 3.1 | the same, and a source lost power with five moves open | 0, 0.2 | 187 | 0 | 2.9, 0.6 | 16, 32, 74 |
+
+Seeds 504 and 505 never began, since we had put the log on a host that its certificate did not name. In 709 the 187 packets were shed in 70 ms, just after successors had taken over a fifth of the tier. Another 139 that were shed then were excused by the death.
+
+With three cores nothing was stolen, and workers shed all the same. They probably shared a core with the tunnel, since a fourth core and pinning ended it. Each variant has one run, and 705 shows that hosts which halt can do well when their neighbours are quiet.
+
+### The whole tier
+
+There were 149 hosts: 50 for the switches, 64 for the instances, 32 for the traffic and three for the coordinators and the log. They were the steadiest of 190 or 164 in the test with no Ferry, and the traffic had the best. All failed.
+
+| seed | Mpps | cores | stolen: median, worst | shed | otherwise lost | settled, s | aborts | quiet p50, p99, longest, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 601 | 25 | three of four kept awake | 0.5, 1.2 | | | replaced, and not ended | | invalid: a host of the traffic answered no probes |
+| 604 | 25 | four that halt | 0.4, 2.4 | 22,555,213 | 1,181,351 | replaced, 16.8 | 268 | 27, 187, 1,393 |
+| 605 | 12.5, and a source lost power | two of four kept awake | 0.2, 1.8 | 718,820 | 1,250,231 | replaced, 10.3 | 222 | 27, 336, 1,559 |
+| 801 | 25 | as in 708 | 0.04, 1.0 | 4,311 | 116,169 | 5.6, 5.5 | 17 | 22, 59, 576 |
+
+- **In 801 one host stalled.** An instance's host answered a probe after 431 ms, and all the shedding was within the 0.75 s from then. The instances processed every packet that the switches accepted, and at least 995 datagrams never reached the traffic.
+- **A scale no longer crawls.** In 601 and 605 the first scale had moved about all its flows when it was replaced after 13 s, against an eighth of them in 411. The hosts were not the same.
+- **A round waits for its slowest host.** The second scale of 801 had five aborts, and most instances were in a move for about a second of its 5.5. Its rounds were mostly 110 to 200 ms apart, where the shortest is 64, and a large plan has up to 36 of them.
+  A round could begin once three quarters of the last one's moves are ready and 110 ms have passed, which would leave a full host's rounds as they are. That was not built, since it could not be timed on `harborline` first.
+- **The lag of seconds came back in 604.** Four switches were 6.4 s behind with one worker. A host has four switches, so the path between two hosts is the suspect. It was not traced.
+- **One coordinator's host overflowed its tunnel's queue** of 2,000 datagrams in 604, 605 and 801, and lost 12,000 to 17,000. It was probably the leader's, and when that happened is not known.
+
+In a run that sheds, the count of datagrams that the traffic received is too high, probably by the switches' notices of what they shed. So the network's drops on the way out are only a lower bound there. No verdict uses that count in such a run.
