@@ -101,7 +101,7 @@ The same tier of 40 instances was then offered twice its rate for 2 s, with no s
 | 10 → 20 | 5 | 17.7 | 699 | 632 | 132, 37 ms |
 
 So it does not collapse, and is back within a second. But the host is what fills, and the runner is on it. The surplus waits there and is never shed, so a longer surge takes longer to clear, and these runs say nothing of shedding.
-One run on family 26 shows that: the traced build of [the runs on real hosts](../runs/real-network.md), with no profile, went from 20 to 40 Mpps for 3 s. It delivered 22 to 25 in the surge and 19 to 24 in the 3 s after it,
+One run on family 26 shows that: the traced build of [the runs on real hosts](../runs/real-network.md#tracing-those-failures), with no profile, went from 20 to 40 Mpps for 3 s. It delivered 22 to 25 in the surge and 19 to 24 in the 3 s after it,
 so it had not caught up. It was stopped in its sweep after 110 s, with no report, and why the sweep had not ended is not known.
 
 ## The form of the multiplexer
