@@ -307,7 +307,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forward-never-opens](bugs/forward-never-opens.md) (**open**): a UDP port that was forwarded just after a failover stayed closed while a client kept trying
 - [half-full-first-cut](bugs/half-full-first-cut.md): light senders are shed once as a store passes half full
 - [half-full-store](bugs/half-full-store.md): light senders were shed with heavy ones while a store was about half full
-- [heir-backlog](bugs/heir-backlog.md) (**open**): what an heir is owed delays the flows that it already had
+- [heir-backlog](bugs/heir-backlog.md): what an heir is owed delays the flows that it already had
 - [jammed-link](bugs/jammed-link.md) (**requirement**): one overflow of a queue between a switch and a worker jams that link for as long as traffic lasts
 - [lapsed-over-limit](bugs/lapsed-over-limit.md): Beside a dead switch, a tenant or a VIP could have any number of flows
 - [largest-datagram](bugs/largest-datagram.md) (**open**): the longest packets that IP allows are dropped
@@ -320,9 +320,9 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [long-backlog](bugs/long-backlog.md): a backlog of over 4.8 s leaves faster than a network is asked to carry
 - [long-packet](bugs/long-packet.md): one long packet stops its slot for good on a path with a shallow queue
 - [many-switches](bugs/many-switches.md): an overload through many switches, or a steep one, delays packets by over 250 ms
-- [merged-backlogs](bugs/merged-backlogs.md) (**open**): backlogs that are merged are paced one after another
+- [merged-backlogs](bugs/merged-backlogs.md): backlogs that are merged are paced one after another
 - [move-into-overload](bugs/move-into-overload.md): held packets take over 50 ms at a destination that the move overloads
-- [moved-backlog](bugs/moved-backlog.md) (**open**): a backlog that moves with its slots delays the destination's own flows
+- [moved-backlog](bugs/moved-backlog.md): a backlog that moves with its slots delays the destination's own flows
 - [moved-overload](bugs/moved-overload.md): packets wait over 250 ms when an overload moves to another worker
 - [over-limit](bugs/over-limit.md) (**open**): a VIP whose `max_flows` is below the number of slots exceeds it, and refuses early
 - [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
