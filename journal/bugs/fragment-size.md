@@ -1,15 +1,8 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B8"]
-harm = "lost packets"
-summary = "Fragments can leave larger than they came."
-when = "A host sends small fragments because its path drops larger packets in silence."
-effect = "The tier joins them and cuts by the route's MTU, so the datagram never arrives."
-remedy = "Give the route an `mtu` that the whole path carries."
+status = "mended"
 +++
 
-# fragment-size: fragments leave larger than they came
+# fragment-size: fragments left larger than they came
 
 ## How it showed
 
@@ -21,9 +14,16 @@ The switch forgot the fragments' size when it joined them, and the worker cut by
 
 ## Fix
 
-Commits ffd0cd19 and af424604 have one: the switch tells the worker the largest fragment's size. They also give UDP with no checksum one before it leaves a shared address in fragments.
-They were taken out with the fix of [small-mss](small-mss.md).
+From format 9 on the switch tells the worker the largest fragment's size, in [a trailer](../decisions/in-a-cards-place.md#keeping-the-size-of-fragments), and no piece is larger. That is Linux's rule.
+UDP with no checksum gets one before it leaves a shared address in fragments, since its server could join two tenants' pieces.
+
+Three kinds of packet have no trailer. One of 576 bytes or less is taken to fit every link. IPv6 leaves in fragments of 1,280 bytes, which every link carries. And one of the eight largest sizes, just under 65,000 bytes, has no room.
+
+## Cost
+
+A worker compares the last six bytes of each packet of over 576 bytes, twice. That was not timed. Shorter packets pay nothing on the fast path.
 
 ## Tests
 
 - `no_fragment_leaves_larger_than_those_that_came` in `crates/ferry/tests/commands/offload.rs`
+- `fragments_keep_their_size_once_every_worker_reads_trailers_and_no_trailer_leaves` in `crates/protocol/tests/rules/hand_overs.rs`

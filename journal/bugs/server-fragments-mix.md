@@ -19,6 +19,7 @@ It checks the checksum of every reassembled IPv4 packet for the tier's addresses
 
 That narrowed the fault and left it open. So reassembled UDP with no checksum is now dropped at every address that tenants share, and counted as `fragment_without_checksum`.
 Those are the pool's addresses that are no tenant's own, and any address at which UDP VIPs lead to two tenants. To drop all fragments there was rejected, since fragmented DNS and IKE would fail.
+In the other direction nothing need be dropped: a worker gives such a datagram a checksum before it fragments it, so that its server can tell.
 
 ## What is left
 

@@ -7,22 +7,21 @@
 //! by a keyed hash of the payload, and the switch checks that too.
 //!
 //! An outside server's fragments for two tenants can be joined likewise. Those have only their checksum, so UDP that has
-//! none is refused at an address that tenants share.
+//! none is refused at an address that tenants share. What the tier cuts up on its way out from there is given one.
 
 use std::hash::Hasher;
 use std::net::IpAddr;
 
-use ferry_wire::format::FIRST_TAGGED;
+use ferry_wire::format::{FIRST_TAGGED, FORMAT_9};
 use ferry_wire::packet::checksum::Sum;
-use ferry_wire::packet::{Protocol, icmp, ip, ipv4, udp};
+use ferry_wire::packet::{Protocol, icmp, ip, ipv4, trailer, udp};
 use ferry_wire::table::RoutingTable;
 use zerocopy::FromBytes;
 
 use crate::Policy;
 use crate::key::{Kind, Way};
 
-/// Every link carries a packet of this size whole.
-const UNFRAGMENTED_BYTES: u16 = 576;
+const UNFRAGMENTED_BYTES: u16 = trailer::UNFRAGMENTED_BYTES as u16;
 
 /// How a packet's fragments came, among all those between its two hosts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,11 +63,8 @@ impl Policy {
         if !self.is_hairpinned(ip) {
             return;
         }
-        if lacks_checksum
-            && let Some(sum) = udp_sum(ip, payload)
-            && let Ok((header, _)) = udp::Header::mut_from_prefix(payload)
-        {
-            header.set_checksum(sum.checksum());
+        if lacks_checksum {
+            add_checksum(ip, payload);
         }
         if let Some(identification) = self.identification(ip, payload) {
             let change = Sum::change(ip.identification.to_bytes(), identification.to_be_bytes());
@@ -107,6 +103,22 @@ impl Policy {
             || self.vips.shared_udp_hosts.contains(&address)
     }
 
+    /// Readies a packet for being fragmented on its way out. Its server could join two tenants' pieces from a shared address,
+    /// so UDP gets a checksum if it has none.
+    pub fn protect_fragments(&self, packet: &mut [u8]) {
+        if let Ok((ip::HeaderMut::V4(ip), payload)) = ip::split_mut(packet)
+            && lacks_checksum(ip::Header::V4(ip, &[]), payload)
+            && self.is_shared(ip.source().into())
+        {
+            add_checksum(ip, payload);
+        }
+    }
+
+    /// Whether every worker reads [trailers](trailer).
+    pub fn has_trailers(&self) -> bool {
+        self.format >= FORMAT_9
+    }
+
     /// Whether a reassembled packet could have another tenant's bytes, with no checksum to show it.
     pub fn is_unprotected(&self, packet: &[u8]) -> bool {
         ip::split(packet)
@@ -139,6 +151,14 @@ impl Policy {
 
 fn lacks_checksum(ip: ip::Header, payload: &[u8]) -> bool {
     ip.protocol() == Some(Protocol::Udp) && payload.get(6..8) == Some(&udp::NO_CHECKSUM)
+}
+
+fn add_checksum(ip: &ipv4::Header, datagram: &mut [u8]) {
+    if let Some(sum) = udp_sum(ip, datagram)
+        && let Ok((header, _)) = udp::Header::mut_from_prefix(datagram)
+    {
+        header.set_checksum(sum.checksum());
+    }
 }
 
 fn udp_sum(ip: &ipv4::Header, datagram: &[u8]) -> Option<Sum> {

@@ -60,14 +60,16 @@ def route_mtu() -> None:
 
 @case("fragments", "D100", 6)
 def fragments() -> None:
-    """A packet that comes in fragments passes whole, in whichever order they come."""
+    """A packet that comes in fragments passes in fragments no larger, in whichever order they come."""
     payload = bytes(range(250)) * 8
     with Tier() as t:
         for n, order in enumerate([(0, 1), (1, 0)], 1):
             datagram = udp(tenant(n), SERVER, payload)[20:]
             parts = [(datagram[:1200], MORE_FRAGMENTS), (datagram[1200:], 1200 // 8)]
             out = t.burst(TENANTS, (ip(UDP, tenant(n)[0], SERVER[0], *parts[part]) for part in order))
-            expect([s.data for s in out] == [payload], f"in the order {order}, {[len(s.data) for s in out]} bytes pass")
+            places, whole = [(len(s.ip), s.ip[6:8].hex()) for s in out], b"".join(s.ip[20:] for s in out)
+            is_right = places == [(1220, "2000"), (828, "0096")] and whole[8:] == payload
+            expect(is_right, f"in the order {order}, it leaves as {places}")
 
 
 @case("congestion-marks", "D101", 6)

@@ -48,9 +48,7 @@ fn no_segment_exceeds_its_connections_mss_even_after_a_move() {
     passes("small-mss");
 }
 
-// Known issue: journal/bugs/fragment-size.md
 #[test]
-#[should_panic(expected = "assert mtu - 8 < max(map(len, pieces)) <= mtu")]
 fn no_fragment_leaves_larger_than_those_that_came() {
     passes("fragment-size");
 }

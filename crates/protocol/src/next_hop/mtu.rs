@@ -17,6 +17,21 @@ fn tcp_ip_header_bytes(packet: &[u8]) -> usize {
         + if ipv6::is_ipv6(packet) { size_of::<ipv6::Header>() } else { size_of::<ipv4::Header>() }
 }
 
+/// What bears on the size in which a packet leaves, besides its route.
+#[derive(Clone, Copy)]
+pub struct Sizes<'a> {
+    pub original: Option<&'a Original>,
+    /// Of those in which it came.
+    pub largest_fragment: Option<u16>,
+}
+
+impl Sizes<'_> {
+    #[inline(always)]
+    pub fn are_ordinary(self) -> bool {
+        self.original.is_none() && self.largest_fragment.is_none()
+    }
+}
+
 /// A packet as its sender sent it, noted before translation because an MTU may concern it.
 pub struct Original {
     pub side: Network,

@@ -62,8 +62,16 @@ struct Partial {
     /// The count of its hosts' fragments at its latest piece.
     count: Option<u32>,
     spacing: Spacing,
+    largest_bytes: u16,
     is_congested: bool,
     is_not_ecn_capable: bool,
+}
+
+pub(super) struct Whole {
+    pub packet: Vec<u8>,
+    pub spacing: Spacing,
+    /// Of its fragments.
+    pub largest_bytes: u16,
 }
 
 /// A fragment contradicts the others, or itself. An overlap could show a filter one packet and a host another (RFC 1858).
@@ -78,7 +86,7 @@ impl Fragments {
         fragment: &[u8],
         routes: &Routes,
         dropped: &mut Tally,
-    ) -> Option<(Vec<u8>, Spacing)> {
+    ) -> Option<Whole> {
         let Some(((ip, _), place)) =
             ip::split(fragment).ok().zip(Fragment::of(fragment).filter(|it| !it.is_whole()))
         else {
@@ -113,7 +121,7 @@ impl Fragments {
         if whole.is_none() {
             (0..partial.pieces.len() + usize::from(added.is_err())).for_each(|_| dropped.count(REASON));
         }
-        Some((whole?, partial.spacing))
+        Some(Whole { packet: whole?, spacing: partial.spacing, largest_bytes: partial.largest_bytes })
     }
 
     /// Drops the packets that have waited too long, or that there is no room for.
@@ -160,6 +168,7 @@ impl Partial {
             end: None,
             count: None,
             spacing: Spacing::Near,
+            largest_bytes: 0,
             is_congested: false,
             is_not_ecn_capable: false,
         }
@@ -198,6 +207,7 @@ impl Partial {
         }
         self.pieces.insert(at, (start, payload.into()));
         self.received_bytes += payload.len();
+        self.largest_bytes = self.largest_bytes.max(fragment.len().try_into().unwrap_or(u16::MAX));
         self.end = self.end.or(is_last.then_some(end));
         self.is_congested |= ecn == Ecn::Congested;
         self.is_not_ecn_capable |= ecn == Ecn::NotCapable;
@@ -254,7 +264,9 @@ mod tests {
         let (mut fragments, mut dropped) = (Fragments::default(), Tally::default());
         let add = |piece: &Vec<u8>| {
             assert!(fragments.bytes <= MOST_BYTES + (1 << 17));
-            fragments.add(Default::default(), PEER, piece, &Routes::default(), &mut dropped).map(|it| it.0)
+            fragments
+                .add(Default::default(), PEER, piece, &Routes::default(), &mut dropped)
+                .map(|it| it.packet)
         };
         let whole = pieces.into_iter().filter_map(add).collect();
         fragments.expire(Time::ZERO + TIMEOUT, &mut dropped);
@@ -301,16 +313,8 @@ mod tests {
         let (pieces, mut fragments, dropped) =
             (pieces(&packet(1, 2000), 1500), Fragments::default(), &mut Tally::default());
         fragments.add(Default::default(), PEER, &pieces[0], &Routes::default(), dropped);
-        assert_eq!(
-            fragments.add(
-                Default::default(),
-                ([127, 0, 0, 2].into(), 1),
-                &pieces[1],
-                &Routes::default(),
-                dropped
-            ),
-            None
-        );
+        let other = ([127, 0, 0, 2].into(), 1);
+        assert!(fragments.add(Default::default(), other, &pieces[1], &Routes::default(), dropped).is_none());
         assert!(fragments.add(Default::default(), PEER, &pieces[1], &Routes::default(), dropped).is_some());
     }
 

@@ -91,9 +91,9 @@ impl Bench {
                     u16::from_be_bytes([it[20], it[21]]),
                 )
             };
-            left.extend(
-                packets.filter(|(_, packet)| packet[9] == 17).map(|(vni, packet)| (vni, source(packet))),
-            );
+            // A datagram that leaves in fragments counts once.
+            let has_ports = |it: &[u8]| it[9] == 17 && ipv4::split(it).unwrap().0.has_transport_header();
+            left.extend(packets.filter(|(_, it)| has_ports(it)).map(|(vni, packet)| (vni, source(packet))));
         }
         left
     }

@@ -17,6 +17,7 @@ pub mod ndp;
 pub mod offload;
 pub mod segment;
 pub mod tcp;
+pub mod trailer;
 pub mod udp;
 
 use std::fmt;
