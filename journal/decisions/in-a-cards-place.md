@@ -4,7 +4,7 @@
 
 Over a virtual link the switch gets packets that their sender left to a card, and a UDP socket is told nothing of that work but the size of UDP's pieces.
 The first version was checked only by whether a bulk transfer arrived. Cases from operators' reports then showed five faults:
-[urgent-data](../bugs/urgent-data.md), [fast-open](../bugs/fast-open.md), [nested-overlay](../bugs/nested-overlay.md), [big-tcp](../bugs/big-tcp.md), and segments larger than their receiver's MSS.
+[urgent-data](../bugs/urgent-data.md), [fast-open](../bugs/fast-open.md), [nested-overlay](../bugs/nested-overlay.md), [big-tcp](../bugs/big-tcp.md), and [small-mss](../bugs/small-mss.md).
 
 ## The reference
 
@@ -29,3 +29,26 @@ So they are changed only if the outer checksum is wrong before and right after, 
 A tunnel that is not recognized is not counted either. To notice it, the switch would have to check every UDP checksum.
 
 The first guess was that large packets would also arrive inside such tunnels, and need cutting. Linux cuts them before the second tunnel, so none does.
+
+## Keeping to the MSS
+
+The limit was that an ordinary packet and an ordinary move may cost no more, since the largest scenario passes with 2 to 13 ms to spare.
+
+| option | verdict |
+| --- | --- |
+| Cut everything to 536 bytes | It makes 2.3 times the packets, and an MSS can be smaller still. |
+| Let the switch remember SYNs | The two directions may take different switches, and a switch keeps no state for a flow. |
+| Mark what was left to a card, and keep a rounded MSS in every record | Built, as ffd0cd19, and taken out. Each patch had a byte more for each flow and a list of fields, which cost a simulated move 10 or 20 µs, and three overload seeds then failed. It also took every offloaded segment off the fast path, whatever its MSS. |
+| Cut whatever exceeds a rounded MSS, with no mark | Rounded down, it cuts each full segment of an honest sender in two. Rounded up, it passes some that are too large. |
+| Keep the exact MSS beside the record, only if it is small | Chosen. |
+
+The last byte of a record's cache line said whether its place was in use. It now has a third value, for a connection whose MSS is under 1,240, and the fast path takes only the plain one. So that path has the same one comparison as before.
+The figure itself is in an array that a table allocates with its first such connection. A patch lists those records in its header, and a patch with none has the same bytes as before, so no simulated run changes.
+
+With no mark, the worker cannot tell an offloaded segment from any other. A sender that obeys its peer's MSS sends none larger, so nothing else is cut, but for a sender that exceeds the MSS that it has announced itself. The worker checks the checksum first, since the pieces get new ones.
+
+## Keeping the size of fragments
+
+A packet's label has no spare bit, so the size of its largest fragment is in a trailer after the packet, which passes through rings, stores and moves untouched. A sender can pad its packets, so the trailer has a tag of 48 bits from the tier's key.
+
+The first fix looked for the tag in every packet, twice. But a packet of 576 bytes or less needs no trailer, and the worker already compared each length with the least MTU. That comparison is now with the smaller of the two, and only a longer packet is looked at further.
