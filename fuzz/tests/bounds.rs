@@ -12,7 +12,14 @@ fn an_offer_that_names_one_slot_a_million_times_takes_little_memory() {
     let of = Move { epoch: Epoch(2), source, destination, slots: vec![SlotId(0); 1 << 20] };
     let (epoch, transfer) = (
         of.epoch,
-        Transfer::Offer { of, flows: 0, roster: Default::default(), mtus: Vec::new(), unready: Vec::new() },
+        Transfer::Offer {
+            of,
+            flows: 0,
+            roster: Default::default(),
+            mtus: Vec::new(),
+            unready: Vec::new(),
+            holds: Default::default(),
+        },
     );
     let from_first_worker_to_second = 1 << 2 | 2;
     let offer = encode(&Message::Transfer {

@@ -15,7 +15,7 @@ The watermark waits for a silent switch. When a new life of it spoke, the waterm
 A worker applies that bug's rule in the dead switch's place. When a new life speaks, it holds the watermark for the longest timeout that can have run out since it heard the old one. That counts for no longer than the router's hold time.
 The gap ends when the table lists the new life. A first try ended it when the worker heard that life, and so prolonged the quarantine of a worker that had only been cut off.
 
-[Two cases](forgotten-too-soon.md) are left.
+That left [three more cases](forgotten-too-soon.md).
 
 ## Cost
 After a switch has been down for 10 to 44 s, idle flows and quarantines last up to 11 s longer at the defaults. A quicker restart costs nothing.

@@ -294,6 +294,15 @@ fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {
     }
 }
 
+// Known issue: journal/bugs/stopped-switch-routed.md
+#[test]
+#[should_panic(expected = "sent nonsense")]
+fn the_seed_in_which_the_router_sends_a_stream_to_a_stopped_switch_gives_its_port_to_no_other_tenant() {
+    if let Err(violation) = run(10275000003080006572, None, Detail::Nothing).verdict {
+        panic!("{violation}");
+    }
+}
+
 /// In the samples above, what goes to port 53 is not DNS. The one with tenants is missing here, since its seed
 /// 10300000000000000056 breaks `Promise::Stable` with real lookups.
 #[test]

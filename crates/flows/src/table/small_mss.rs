@@ -2,11 +2,7 @@
 //!
 //! A record has no room for it, and few need it. So it lies beside the records, and a table that has had none pays nothing.
 
-use super::{FlowTable, Place, Use};
-
-/// By place. Only those count whose cells say so.
-#[derive(Clone, Debug, Default)]
-pub(super) struct SmallMss(Vec<u16>);
+use super::{FlowTable, Place, SmallMss, Use};
 
 impl FlowTable {
     #[inline(always)]

@@ -8,82 +8,164 @@
 //! reports the dropped packets as still waiting, for the longest timeout that can have run out wholly during the stall.
 //! A flow with a longer timeout has lost no more than it could to any brief loss on its way.
 //!
-//! A dead switch loses packets in the same way, until the router has left it. It can report nothing, so each worker does this in its place once it is back.
+//! A dead switch loses packets in the same way, until the router has left it, and what it had to report dies with it. So when a
+//! life of a switch ends, each worker does this in its place. A move passes that on, since its destination may be newer.
+//!
+//! The router may go on sending to a switch that is no longer listed. Nothing may wait for such a switch, so its hold
+//! is lenient: a slot that needs the ports or the room ends its idle flows, and tells their ends.
 
 use std::time::Duration;
 
 use ferry_wire::config::Connectionless;
+use ferry_wire::message::Holds;
 use ferry_wire::table::RoutingTable;
 use ferry_wire::{Config, Incarnation, SwitchId, Time};
 use litemap::LiteMap;
 
-use crate::timing::{Timing, with_drift};
+use crate::timing::{before, with_drift};
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Overflow {
     began_at: Time,
     held_until: Time,
 }
 
+/// The last that is known of a life of a switch.
+#[derive(Clone, Copy)]
+pub struct LastWord {
+    pub at: Time,
+    /// It had delivered all that came before this.
+    pub watermark: Time,
+    /// If not, both are the time since which it is known to be silent.
+    pub was_heard: bool,
+}
+
+/// What decides how long a loss holds the watermark.
+#[derive(Clone, Copy)]
+struct Rule {
+    timeouts: [Duration; 3],
+    router_leaves_within: Duration,
+}
+
+impl Rule {
+    fn of(config: &Config) -> Self {
+        let Connectionless { dns_ntp, icmp, udp, .. } = config.timeouts.connectionless();
+        Self { timeouts: [dns_ntp, icmp, udp], router_leaves_within: config.timing.router_leaves_within() }
+    }
+}
+
 impl Overflow {
     /// The switch has stood still from `since` until now, and its host has dropped packets meanwhile.
     pub fn note(&mut self, now: Time, since: Time, config: &Config) {
-        self.note_loss(now, since, config.timeouts.connectionless(), config.timing.router_leaves_within());
+        self.note_loss(LastWord { at: since, watermark: since, was_heard: true }, now, Rule::of(config));
     }
 
-    fn note_loss(
-        &mut self,
-        now: Time,
-        since: Time,
-        timeouts: Connectionless,
-        router_leaves_within: Duration,
-    ) {
+    fn note_loss(&mut self, last: LastWord, until: Time, rule: Rule) {
         // Once the router has left, the flows' packets go through other switches.
-        let lasted = (now - since).min(router_leaves_within);
-        let timeouts = [timeouts.dns_ntp, timeouts.icmp, timeouts.udp];
-        if let Some(timeout) = timeouts.into_iter().filter(|&timeout| timeout <= with_drift(lasted)).max() {
-            self.began_at = self.holds_at(since).min(since);
-            self.held_until = self.held_until.max(since + lasted + with_drift(timeout));
+        let until = until.min(last.at + rule.router_leaves_within);
+        let lasted = (until - last.watermark).min(rule.router_leaves_within);
+        if let Some(timeout) = rule.timeouts.into_iter().filter(|&it| it <= with_drift(lasted)).max() {
+            self.hold(last.watermark, until + with_drift(timeout));
         }
+    }
+
+    fn hold(&mut self, at: Time, until: Time) {
+        self.began_at = self.holds_at(at).min(at);
+        self.held_until = self.held_until.max(until);
     }
 
     /// The latest time that the watermark may reach for now.
     pub fn holds_at(&self, now: Time) -> Time {
         if now < self.held_until { self.began_at } else { Time::NEVER }
     }
-}
 
-/// A worker's account of the packets that switches lost while they were down.
-#[derive(Default)]
-pub struct Restarts {
-    timeouts: Option<Connectionless>,
-    /// Each switch's life in the table, and since when. It has been running since then, though this worker may not hear it.
-    listed: LiteMap<SwitchId, (Incarnation, Time)>,
-    /// When a life was last heard, and by when the next one ran. These have yet to be counted.
-    gaps: Vec<(Time, Time)>,
-    lost: Overflow,
-}
-
-impl Restarts {
-    pub fn follow(&mut self, now: Time, table: &RoutingTable) {
-        self.timeouts = Some(table.config.timeouts.connectionless());
-        let known = |id, life| self.listed.get(&id).copied().filter(|it| it.0 == life).unwrap_or((life, now));
-        self.listed = table.switches().map(|(id, it)| (id, known(id, it.incarnation))).collect();
+    fn spans(&self, now: Time) -> Option<(Duration, Duration)> {
+        (now < self.held_until).then(|| (now - self.began_at, self.held_until - now))
     }
 
-    /// A new life has spoken, and the one before it was last heard at this time.
-    pub fn note(&mut self, switch: SwitchId, life: Incarnation, heard_at: Time) {
-        let listed = self.listed.get(&switch).filter(|it| it.0 == life);
-        self.gaps.push((heard_at, listed.map_or(Time::NEVER, |it| it.1.max(heard_at))));
-    }
-
-    /// The latest time that the watermark may reach for now.
-    pub fn hold_at(&mut self, now: Time, timing: &Timing) -> Time {
-        for (since, until) in self.gaps.drain(..) {
-            if let Some(timeouts) = self.timeouts {
-                self.lost.note_loss(until.min(now), since, timeouts, timing.router_leaves_within);
-            }
+    fn take_spans(&mut self, now: Time, spans: Option<(Duration, Duration)>) {
+        if let Some((began_ago, lasts)) = spans {
+            self.hold(before(now, began_ago), now + lasts);
         }
-        self.lost.holds_at(now)
+    }
+}
+
+/// A worker's account of the packets that switches lost as their lives ended.
+#[derive(Default)]
+pub struct Losses {
+    rule: Option<Rule>,
+    listed: LiteMap<SwitchId, Listed>,
+    pub firm: Overflow,
+    pub lenient: Overflow,
+}
+
+/// A switch's life in the table.
+#[derive(Clone, Copy)]
+struct Listed {
+    life: Incarnation,
+    /// It has been running since then, though this worker may not hear it.
+    at: Time,
+    /// The first life of that switch that this worker's table had.
+    first: Incarnation,
+}
+
+impl Losses {
+    pub fn follow(&mut self, now: Time, table: &RoutingTable) {
+        self.rule = Some(Rule::of(&table.config));
+        let listed = |id, life| match self.listed.get(&id) {
+            Some(&known) if known.life == life => known,
+            known => Listed { life, at: now, first: known.map_or(life, |it| it.first) },
+        };
+        self.listed = table.switches().map(|(id, it)| (id, listed(id, it.incarnation))).collect();
+    }
+
+    /// A life has spoken for the first time, after this word of the switch.
+    pub fn note_life(&mut self, now: Time, switch: SwitchId, life: Incarnation, last: LastWord) {
+        [self.firm, self.lenient] = self.after_life([self.firm, self.lenient], now, (switch, life), last);
+    }
+
+    /// A worker that never heard the life before can only guess when that ended, so its hold is lenient. If it did not even know
+    /// of one, it is for a move's source to tell it of any loss.
+    fn after_life(
+        &self,
+        [mut firm, mut lenient]: [Overflow; 2],
+        now: Time,
+        (switch, life): (SwitchId, Incarnation),
+        last: LastWord,
+    ) -> [Overflow; 2] {
+        let listed = self.listed.get(&switch);
+        if let Some(rule) = self.rule.filter(|_| last.was_heard || listed.is_some_and(|it| it.first < life)) {
+            let hold = if last.was_heard { &mut firm } else { &mut lenient };
+            hold.note_loss(last, listed.filter(|it| it.life == life).map_or(now, |it| it.at), rule);
+        }
+        [firm, lenient]
+    }
+
+    /// A switch has left or been forgotten. One that `was_silent` may not have told the router.
+    pub fn note_unlisted(&mut self, now: Time, last: LastWord, was_silent: bool) {
+        if let Some(rule) = self.rule {
+            self.lenient.note_loss(last, if was_silent { Time::NEVER } else { now }, rule);
+        }
+    }
+
+    /// For a move's offer. The table may list a later life than those in `lives`, which has yet to speak here.
+    pub fn holds(
+        &self,
+        now: Time,
+        lives: &[Incarnation],
+        last_word: impl Fn(SwitchId) -> Option<LastWord>,
+    ) -> Holds {
+        let unheard =
+            self.listed.iter().filter(|(id, it)| lives.get(id.index()).is_some_and(|&life| life < it.life));
+        let [firm, lenient] = unheard.fold([self.firm, self.lenient], |holds, (&id, it)| {
+            last_word(id).map_or(holds, |last| self.after_life(holds, now, (id, it.life), last))
+        });
+        Holds { firm: firm.spans(now), lenient: lenient.spans(now) }
+    }
+
+    /// Takes in the same from the source of a move.
+    pub fn note_holds_elsewhere(&mut self, now: Time, holds: &Holds) {
+        self.firm.take_spans(now, holds.firm);
+        self.lenient.take_spans(now, holds.lenient);
     }
 }

@@ -83,7 +83,8 @@ impl Sending {
             flows,
             roster: party.roster.clone(),
             mtus: party.next_hops.found_mtus.clone(),
-            unready: party.routing.unready(party.now, party.membership.table().config.timing.lease),
+            unready: party.watermark.routing.unready(party.now, party.membership.table().config.timing.lease),
+            holds: party.watermark.holds(party.now),
         };
         party.membership.tell_worker(of.destination, of.epoch, offer);
         Self {

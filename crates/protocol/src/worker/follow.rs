@@ -15,7 +15,7 @@ impl Handler<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.timing = Timing::new(self.membership.table());
         if changed.members || changed.config {
-            self.state.watermark.restarts.follow(self.now, self.membership.table());
+            self.state.watermark.losses.follow(self.now, self.membership.table());
         }
         if changed.members {
             let State { directory, clocks, lease, rings, .. } = &mut *self.state;

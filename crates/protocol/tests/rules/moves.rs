@@ -235,6 +235,7 @@ fn a_destination_promises_no_more_room_than_it_has() {
                     roster: Default::default(),
                     mtus: Vec::new(),
                     unready: Vec::new(),
+                    holds: Default::default(),
                 }],
             )
             .transfers
@@ -269,6 +270,7 @@ fn another_move(workers: &mut Workers, parts: u32) -> Vec<Transfer> {
         roster: Default::default(),
         mtus: Vec::new(),
         unready: Vec::new(),
+        holds: Default::default(),
     }]
     .into_iter()
     .chain(parts)

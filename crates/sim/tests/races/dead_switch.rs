@@ -481,13 +481,76 @@ fn so_do_flows_whose_packets_were_lost_while_a_switch_was_down() {
     assert_eq!(script.wait(s(5)).counter(A, "flows"), 0);
 }
 
-// Known issue: journal/bugs/forgotten-too-soon.md
+/// The spares restart while the switch is down, so they never hear the process that died. The move comes before it is back, or after.
 #[test]
-#[should_panic(expected = "flows ended while their packets were lost")]
+fn and_those_that_move_to_an_instance_which_has_started_since_the_switch_died() {
+    for is_back in [false, true] {
+        let script = &mut few_ports();
+        let open = open_for(script, s(1));
+        script.now(&SWITCHES[..1], Harm::Crash, s(12));
+        for _ in 0..if is_back { 8 } else { 7 } {
+            talk(script.wait(ms(1490)), &open, 0);
+        }
+        script.now(&[B, C], Harm::Crash, ms(10)).wait(ms(700));
+        let heir = script
+            .begin(Goal::Drain(InstanceId(0)))
+            .wait(ms(if is_back { 2500 } else { 4000 }))
+            .servers(SLOT.0)[0];
+        assert_ne!(heir, A);
+        assert_eq!(script.counter(heir, "flows"), 5, "flows ended while their packets were lost");
+        assert_eq!(script.wait(s(8)).counter(heir, "flows"), 0);
+    }
+}
+
+#[test]
 fn and_those_whose_switch_is_forgotten_before_the_router_has_left_it() {
     assert_eq!(
         flows_left_behind_a_dead_switch(&mut few_ports(), true),
         5,
         "flows ended while their packets were lost"
     );
+}
+
+/// It is forgotten after 3 s, and the router sends to it for 20 s more. Meanwhile the slot may move to a newer instance.
+#[test]
+fn or_long_before_it_has() {
+    for moves in [false, true] {
+        let script = &mut few_ports();
+        let open = open_for(script, s(1));
+        script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD).wait(s(3)).forget(0).wait(s(1));
+        if moves {
+            script.now(&[B, C], Harm::Crash, ms(10)).wait(s(2)).begin(Goal::Drain(InstanceId(0)));
+        }
+        for _ in 0..12 {
+            talk(script.wait(ms(1490)), &open, 0);
+        }
+        let owner = script.servers(SLOT.0)[0];
+        assert_eq!((owner != A, script.counter(owner, "flows")), (moves, 5));
+        assert_eq!(script.wait(s(25)).counter(owner, "flows"), 0);
+    }
+}
+
+#[test]
+fn such_a_flow_gives_way_to_new_ones_and_its_client_is_told() {
+    let script = &mut few_ports();
+    let open = open_for(script, s(1));
+    script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD).wait(s(3)).forget(0).wait(s(3));
+    assert_eq!(open_for(script, s(15)).len(), 75);
+    assert!(open.iter().all(|&flow| script.world.checker.has_told_of_end(flow)), "it was ended in silence");
+}
+
+/// The switch says on waking that it has lost packets, and is restarted before the flows have sent again.
+#[test]
+fn what_a_full_socket_has_dropped_counts_even_if_its_switch_then_restarts() {
+    let script = &mut few_ports();
+    let open = open_for(script, s(1));
+    script.now(&SWITCHES[..1], Harm::Freeze, s(12));
+    talk(script, &[open[0]; 4096], 0);
+    for _ in 0..8 {
+        talk(script.wait(ms(10)), &open, 0);
+        script.wait(ms(1490));
+    }
+    script.wait(ms(700)).now(&SWITCHES[..1], Harm::Crash, ms(10));
+    assert_eq!(script.wait(ms(1200)).counter(A, "flows"), 5, "flows ended while their packets were dropped");
+    assert_eq!(script.wait(s(6)).counter(A, "flows"), 0);
 }
