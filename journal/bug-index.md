@@ -438,7 +438,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [cordon](bugs/cordon.md): a cordoned instance is filled when another has SIGTERM, or dies
 - [cut-switch-holds-exit](bugs/cut-switch-holds-exit.md) (**open**): a switch that the leader does not hear keeps an empty instance running
 - [dead-switch-newcomer](bugs/dead-switch-newcomer.md) (**open**): an instance that starts beside a dead switch waits the router's hold time again
-- [forgotten-too-soon](bugs/forgotten-too-soon.md) (**requirement**): two cases in which flows that lost their packets at a dead switch still end
+- [forgotten-too-soon](bugs/forgotten-too-soon.md): flows that lost their packets at a switch ended when it was forgotten, or their slots moved
 - [full-socket](bugs/full-socket.md): flows behind a frozen switch were remapped once its socket was full
 - [last-voters](bugs/last-voters.md) (**limit**): stopping most switches while no coordinator leads stops all traffic
 - [late-exit](bugs/late-exit.md): a switch that cannot finish resigning exits later than its drain timeout and five leases
@@ -520,14 +520,14 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
 - [forged-source](bugs/forged-source.md): a tenant's peer could use any source address
-- [fragment-size](bugs/fragment-size.md) (**open**): fragments leave larger than they came
+- [fragment-size](bugs/fragment-size.md): fragments left larger than they came
 - [long-overload](bugs/long-overload.md): several seconds of overload delay packets by most of a minute
 - [nested-overlay](bugs/nested-overlay.md): a tenant's own overlay carried no TCP
 - [order-across-switches](bugs/order-across-switches.md) (**limit**): a flow's packets keep their order for each switch, and not across switches
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
 - [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
-- [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
+- [small-mss](bugs/small-mss.md): segments were larger than their receiver's MSS
 - [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
 
@@ -580,4 +580,5 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
+- [stopped-switch-routed](bugs/stopped-switch-routed.md) (**requirement**): flows end if the router keeps sending to a switch that has stopped
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
