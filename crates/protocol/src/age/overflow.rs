@@ -121,24 +121,22 @@ impl Losses {
 
     /// A life has spoken for the first time, after this word of the switch.
     pub fn note_life(&mut self, now: Time, switch: SwitchId, life: Incarnation, last: LastWord) {
-        [self.firm, self.lenient] = self.after_life([self.firm, self.lenient], now, (switch, life), last);
+        self.firm = self.after_life(self.firm, now, (switch, life), last);
     }
 
-    /// A worker that never heard the life before can only guess when that ended, so its hold is lenient. If it did not even know
-    /// of one, it is for a move's source to tell it of any loss.
+    /// If this worker knew of no life before that one, it is for a move's source to tell it of any loss.
     fn after_life(
         &self,
-        [mut firm, mut lenient]: [Overflow; 2],
+        mut firm: Overflow,
         now: Time,
         (switch, life): (SwitchId, Incarnation),
         last: LastWord,
-    ) -> [Overflow; 2] {
+    ) -> Overflow {
         let listed = self.listed.get(&switch);
         if let Some(rule) = self.rule.filter(|_| last.was_heard || listed.is_some_and(|it| it.first < life)) {
-            let hold = if last.was_heard { &mut firm } else { &mut lenient };
-            hold.note_loss(last, listed.filter(|it| it.life == life).map_or(now, |it| it.at), rule);
+            firm.note_loss(last, listed.filter(|it| it.life == life).map_or(now, |it| it.at), rule);
         }
-        [firm, lenient]
+        firm
     }
 
     /// A switch has left or been forgotten. One that `was_silent` may not have told the router.
@@ -157,10 +155,10 @@ impl Losses {
     ) -> Holds {
         let unheard =
             self.listed.iter().filter(|(id, it)| lives.get(id.index()).is_some_and(|&life| life < it.life));
-        let [firm, lenient] = unheard.fold([self.firm, self.lenient], |holds, (&id, it)| {
-            last_word(id).map_or(holds, |last| self.after_life(holds, now, (id, it.life), last))
+        let firm = unheard.fold(self.firm, |firm, (&id, it)| {
+            last_word(id).map_or(firm, |last| self.after_life(firm, now, (id, it.life), last))
         });
-        Holds { firm: firm.spans(now), lenient: lenient.spans(now) }
+        Holds { firm: firm.spans(now), lenient: self.lenient.spans(now) }
     }
 
     /// Takes in the same from the source of a move.

@@ -39,6 +39,8 @@ struct Span {
     stops_switches: bool,
     /// It ended as the log dropped its switch.
     is_forgotten: bool,
+    /// The last time before its end. A worker cannot know for how long a switch was silent before that.
+    worker_joined_at: Time,
 }
 
 impl Span {
@@ -50,6 +52,8 @@ impl Span {
 /// A frozen switch's socket has dropped packets, whose clients may be owed a refusal. Each will send again within its timeout.
 struct Overflow {
     froze_at: Time,
+    /// The router's hold time may be counted from this.
+    known_from: Time,
     /// By then the workers must have been told that the switch has stopped waiting for those.
     over_at: Time,
 }
@@ -99,6 +103,7 @@ impl Silences {
                 is_of_control,
                 stops_switches,
                 is_forgotten: false,
+                worker_joined_at: self.worker_joined_at,
             });
         }
         victims.iter().filter(|victim| is_crash && victim.is_switch()).for_each(|&it| self.lose(now, it));
@@ -118,6 +123,7 @@ impl Silences {
             is_of_control: false,
             stops_switches: site.is_switch(),
             is_forgotten: false,
+            worker_joined_at: self.worker_joined_at,
         });
     }
 
@@ -139,6 +145,7 @@ impl Silences {
             self.changed_at = Some(now);
         } else if site.is_worker() {
             self.worker_joined_at = now;
+            self.spans.iter_mut().filter(|it| it.to > now).for_each(|span| span.worker_joined_at = now);
         }
         self.end(now, End::Return(site));
     }
@@ -162,8 +169,11 @@ impl Silences {
         let fits = |timeout: &Duration| *timeout <= (lasted + lease / 4) * 6 / 5;
         if let Some(timeout) = timeouts.iter().copied().filter(fits).max() {
             // Each worker asks again within a quarter of a lease.
-            self.overflows
-                .push(Overflow { froze_at, over_at: froze_at + lasted + timeout * 6 / 5 + lease / 2 });
+            self.overflows.push(Overflow {
+                froze_at,
+                known_from: froze_at,
+                over_at: froze_at + lasted + timeout * 6 / 5 + lease / 2,
+            });
         }
     }
 
@@ -201,7 +211,7 @@ impl Silences {
         let heard_by = |time| spans().fold(time, |time, span| span.prolong(time, self.recovery));
         // An overflow excuses no more than that switch's silence could have: the router's hold time and the flow's own timeout.
         let after_overflow = |time: Time, it: &Overflow| match it.froze_at <= heard_by(time) {
-            true => time.max(it.over_at.min(it.froze_at + longest_wait)),
+            true => time.max(it.over_at.min(it.known_from + longest_wait)),
             false => time,
         };
         let time = self.overflows.iter().fold(time, after_overflow);
@@ -211,7 +221,8 @@ impl Silences {
             let (froze_at, known_by) = (self.unheard_since(span.from), heard_by(span.to).min(now));
             let timeout =
                 self.timeouts.range(..=(known_by - froze_at + self.recovery / 4) * 6 / 5).next_back()?;
-            Some(Overflow { froze_at, over_at: known_by + *timeout * 6 / 5 })
+            let known_from = froze_at.max(span.worker_joined_at);
+            Some(Overflow { froze_at, known_from, over_at: known_by + *timeout * 6 / 5 })
         });
         let time = losses.fold(time, |time, it| after_overflow(time, &it));
         heard_by(time).min(time.max(waits_from + longest_wait))

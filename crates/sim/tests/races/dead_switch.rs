@@ -554,3 +554,19 @@ fn what_a_full_socket_has_dropped_counts_even_if_its_switch_then_restarts() {
     assert_eq!(script.wait(ms(1200)).counter(A, "flows"), 5, "flows ended while their packets were dropped");
     assert_eq!(script.wait(s(6)).counter(A, "flows"), 0);
 }
+
+/// A host reboots, with a switch and the flow's owner. No instance that is left has heard that switch.
+#[test]
+fn a_dead_owners_flow_that_lost_its_packets_at_a_dead_switch_is_refused_by_a_successor_that_is_newer() {
+    let script = &mut few_ports();
+    let flow = script.world.traffic.open(SLOT, true, false);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Crash, s(12)).now(&[B, C], Harm::Crash, ms(10));
+    script.wait(s(1)).now(&[A], Harm::Crash, FOR_GOOD);
+    for _ in 0..11 {
+        talk(script.wait(ms(990)), &[flow], 0);
+    }
+    talk(script.wait(ms(1500)), &[flow], 1);
+    script.run_on(ms(100));
+    let heir = script.servers(SLOT.0)[0];
+    assert_eq!(["flows", "refused_total"].map(|it| script.counter(heir, it)), [0, 1], "it was remapped");
+}
