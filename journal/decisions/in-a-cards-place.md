@@ -40,12 +40,16 @@ The limit was that an ordinary packet and an ordinary move may cost no more, sin
 | Let the switch remember SYNs | The two directions may take different switches, and a switch keeps no state for a flow. |
 | Mark what was left to a card, and keep a rounded MSS in every record | Built, as ffd0cd19, and taken out. Each patch had a byte more for each flow and a list of fields, which cost a simulated move 10 or 20 µs, and three overload seeds then failed. It also took every offloaded segment off the fast path, whatever its MSS. |
 | Cut whatever exceeds a rounded MSS, with no mark | Rounded down, it cuts each full segment of an honest sender in two. Rounded up, it passes some that are too large. |
-| Keep the exact MSS beside the record, only if it is small | Chosen. |
+| Keep the exact MSS beside the record, only if it is small | Built, as 8bc5b07c, and taken out. It doubled the worker's cost in `harborline`. |
 
-The last byte of a record's cache line said whether its place was in use. It now has a third value, for a connection whose MSS is under 1,240, and the fast path takes only the plain one. So that path has the same one comparison as before.
-The figure itself is in an array that a table allocates with its first such connection. A patch lists those records in its header, and a patch with none has the same bytes as before, so no simulated run changes.
+The last byte of a record's cache line said whether its place was in use. That commit gave it a third value, for a connection whose MSS is under 1,240, and the fast path took only the plain one.
+The figure itself was in an array that a table allocated with its first such connection. A patch listed those records in its header, so no simulated run changed.
 
-With no mark, the worker cannot tell an offloaded segment from any other. A sender that obeys its peer's MSS sends none larger, so nothing else is cut, but for a sender that exceeds the MSS that it has announced itself. The worker checks the checksum first, since the pieces get new ones.
+The wrong guess was that such connections are rare. Every SYN of the runner announces an MSS of 536, so all its TCP left the fast path. A packet cost the instance 712 to 735 ns on family 26, where it had cost 336.
+On family 25 `harborline` then failed five runs of five: it carried 13 to 18 Mpps, and shed 25 to 34 million packets. No test showed it, since the fix had been run on no large tier before it was merged.
+To raise the runner's MSS would have changed the workload, and hidden that any client can make its packets twice as dear. A next try should keep the MSS in that last byte, coarsely, so that the fast path takes every packet that surely fits. It must also be timed through a scale, where each such flow adds to the patch.
+
+With no mark, the worker cannot tell an offloaded segment from any other. A sender that obeys its peer's MSS sends none larger, so nothing else was cut, but for a sender that exceeds the MSS that it has announced itself. The worker checked the checksum first, since the pieces get new ones.
 
 ## Keeping the size of fragments
 

@@ -114,13 +114,6 @@ impl Policy {
         }
     }
 
-    /// Protects a segment that has been cut from a translated one, and so has another payload.
-    pub fn protect_segment(&self, packet: &mut [u8]) {
-        if let Ok((ip::HeaderMut::V4(ip), payload)) = ip::split_mut(packet) {
-            self.protect_if_hairpinned(ip, payload);
-        }
-    }
-
     /// Whether every worker reads [trailers](trailer).
     pub fn has_trailers(&self) -> bool {
         self.format >= FORMAT_9

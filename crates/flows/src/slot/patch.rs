@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use std::net::{Ipv6Addr, SocketAddrV4};
 
 use ferry_wire::config::FIRST_PORT;
-use ferry_wire::format::{FORMAT_9, is_default};
+use ferry_wire::format::is_default;
 use ferry_wire::packet::{Protocol, ip};
 use ferry_wire::table::Version;
 use ferry_wire::{DecodeError, SlotId, Time, VERSION, decode, encode, fixed};
@@ -55,9 +55,6 @@ struct Additions {
     /// What each item of the first list has, and of the second.
     flow_fields: Vec<Column>,
     record_fields: Vec<Column>,
-    /// The records whose connections have a small MSS, by their positions in the second list, and that MSS.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    small_mss: SmallMss,
 }
 
 /// Why a patch was refused.
@@ -112,7 +109,6 @@ impl Slot {
         let additions = Additions {
             flow_fields: FLOW.listed_columns(format),
             record_fields: RECORD.listed_columns(format),
-            small_mss: if format >= FORMAT_9 { self.table.small_mss_among(&places) } else { Vec::new() },
         };
         let header = Header {
             slot: self.id,
@@ -147,7 +143,7 @@ impl Slot {
     /// Applies the next patch to a slot that began [fresh](super::Start::Fresh) and has not served.
     /// After an error the slot is only good for dropping.
     pub fn import(&mut self, patch: &[u8], policy: &Policy, now: Time) -> Result<(), PatchError> {
-        let (header, [removed, records, hold_downs, streams, addresses], small_mss) = split(patch)?;
+        let (header, [removed, records, hold_downs, streams, addresses]) = split(patch)?;
         if header.slot != self.id {
             return Err(PatchError::WrongSlot(header.slot));
         }
@@ -185,13 +181,6 @@ impl Slot {
         }
         if !addresses.is_empty() {
             return Err(PatchError::Malformed);
-        }
-        for (position, mss) in small_mss {
-            let record = records.chunks_exact(size_of::<Record>()).nth(position as usize);
-            let record =
-                record.and_then(|it| Record::try_ref_from_bytes(it).ok()).ok_or(PatchError::Malformed)?;
-            let place = self.table.find(&record.flow.client_key()).ok_or(PatchError::Malformed)?;
-            self.table.lower_mss(place, mss);
         }
         read(&hold_downs).try_for_each(|entry| entry.map(|entry| self.ports.hold_downs.import(*entry)))?;
         read(&streams).try_for_each(|entry| entry.map(|entry| self.ports.streams.import(*entry)))
@@ -277,15 +266,13 @@ impl Slot {
 /// The bytes of each list, as its items lie in this build's memory.
 type Lists<'a> = [Cow<'a, [u8]>; 5];
 
-type SmallMss = Vec<(u32, u16)>;
-
-fn split(patch: &[u8]) -> Result<(Header, Lists<'_>, SmallMss), PatchError> {
+fn split(patch: &[u8]) -> Result<(Header, Lists<'_>), PatchError> {
     let (header, mut rest) = fixed::take::<Header>(patch).map_err(|error| match error {
         DecodeError::Version(other) => PatchError::Version(other),
         DecodeError::Malformed(_) => PatchError::Malformed,
     })?;
     let mut lists = || {
-        let Additions { flow_fields, record_fields, small_mss } = if header.additions.is_empty() {
+        let Additions { flow_fields, record_fields } = if header.additions.is_empty() {
             Additions::default()
         } else {
             decode(&header.additions).ok()?
@@ -299,9 +286,9 @@ fn split(patch: &[u8]) -> Result<(Header, Lists<'_>, SmallMss), PatchError> {
             rest.into(),
         ];
         (header.clock_ns < Deadline::LAST_NS && header.given_up.is_possible_at(header.clock_ns))
-            .then_some((lists, small_mss))
+            .then_some(lists)
     };
-    lists().map(|(lists, small_mss)| (header, lists, small_mss)).ok_or(PatchError::Malformed)
+    lists().map(|lists| (header, lists)).ok_or(PatchError::Malformed)
 }
 
 fn read<'a, T: TryFromBytes + KnownLayout + Immutable + 'a>(

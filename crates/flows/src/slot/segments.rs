@@ -57,12 +57,6 @@ impl Slot {
         self.table
             .update(place, |record| track(record, way, segment, now_ns, &cx.policy.waits))
             .inspect_err(|&why| self.prompt_after_old_answer(place, way, segment, why, cx))?;
-        // An end's own MSS says what it knows of its path, so its card would have kept to that too.
-        if let Some(mss) = segment.small_mss()
-            && self.table.get(place).tcp.is_in_handshake(way.is_from_client())
-        {
-            self.table.lower_mss(place, mss);
-        }
         if let Some(deadline) = answer_by {
             self.table.update(place, |record| {
                 record.tcp.note_retransmission();

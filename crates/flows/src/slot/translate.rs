@@ -118,7 +118,6 @@ impl Slot {
             Protocol::Tcp => self.check_connection(place, lookup, payload, now_ns, &cx.policy)?,
             Protocol::Udp | Protocol::Icmp => self.check_datagram(place, lookup, payload, now_ns, cx)?,
         }
-        cx.small_mss = self.table.small_mss(place);
         if lookup.is_error {
             // Anyone on the path can send one, so it neither renews a flow nor ends it (RFC 5508 REQ-6).
             let &icmp::Header { kind, code, .. } = icmp::split(payload)?.0;

@@ -5,9 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 use arrayvec::ArrayVec;
 use ferry_wire::Network;
 use ferry_wire::packet::build::{IpPacket, Transport};
-use ferry_wire::packet::checksum::Sum;
-use ferry_wire::packet::offload::TCP_PACKET_BYTES;
-use ferry_wire::packet::{Protocol, ip, ipv4, ipv6, segment, tcp};
+use ferry_wire::packet::{Protocol, ip, ipv4, ipv6, tcp};
 
 /// How much of a packet an error quotes. That covers the headers of a tunnel or of QUIC, and fits any path back.
 const QUOTED_BYTES: usize = 256;
@@ -25,14 +23,12 @@ pub struct Sizes<'a> {
     pub original: Option<&'a Original>,
     /// Of those in which it came.
     pub largest_fragment: Option<u16>,
-    /// Its connection's, if that is small.
-    pub mss: Option<u16>,
 }
 
 impl Sizes<'_> {
     #[inline(always)]
     pub fn are_ordinary(self) -> bool {
-        self.original.is_none() && self.largest_fragment.is_none() && self.mss.is_none()
+        self.original.is_none() && self.largest_fragment.is_none()
     }
 }
 
@@ -73,21 +69,6 @@ impl Original {
     }
 }
 
-/// The pieces of a segment that exceeds its connection's MSS. A switch, which does not know that, has cut or finished it in a
-/// network card's place. None for a packet that stays as it is: it fits, or is larger than any that a switch leaves, or is
-/// damaged, which the pieces' new checksums would hide.
-pub fn cut_to_mss(packet: &[u8], mss: u16) -> Option<Vec<Vec<u8>>> {
-    let (ip, payload) = ip::split(packet).ok().filter(|(ip, _)| ip.protocol() == Some(Protocol::Tcp))?;
-    let most = usize::from(mss) + tcp_ip_header_bytes(packet);
-    let is_right = || (ip.pseudo_header(payload.len() as u16) + Sum::of(payload)).is_right();
-    if !(most + 1..=TCP_PACKET_BYTES).contains(&ip.total_bytes()) || !is_right() {
-        return None;
-    }
-    let mut pieces = Vec::new();
-    segment::split_tcp(packet, most, |it| pieces.push(it.to_vec()))?;
-    (pieces.len() > 1).then_some(pieces)
-}
-
 /// Lowers the segment size that a SYN announces, so that the other end sends nothing larger than `mtu`.
 pub fn clamp_mss(packet: &mut [u8], mtu: usize) {
     let most = mtu - tcp_ip_header_bytes(packet);
@@ -95,40 +76,5 @@ pub fn clamp_mss(packet: &mut [u8], mtu: usize) {
         && let Ok((_, segment)) = ip::split_mut(packet)
     {
         tcp::lower_mss(segment, most as u16);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use ferry_wire::packet::tcp::Flags;
-
-    use super::*;
-
-    #[test]
-    fn a_segment_is_cut_to_its_mss_unless_it_fits_is_damaged_or_is_larger_than_a_switch_leaves_one() {
-        for (end, headers) in [("10.0.0.1:9", 40), ("[2001:db8::1]:9", 60)] {
-            let (end, flags) = (end.parse().unwrap(), Flags::ACK);
-            let transport =
-                Transport::Tcp { flags, sequence: 1, acknowledgement: 1, window: 9, window_scale: None };
-            let segment = |bytes| {
-                <IpPacket>::to_vec(&IpPacket {
-                    source: end,
-                    destination: end,
-                    transport,
-                    payload: &vec![7; bytes],
-                })
-            };
-            let cut = |packet: &[u8]| {
-                Some(Vec::from_iter(cut_to_mss(packet, 503)?.iter().map(|it| it.len() - headers)))
-            };
-            assert_eq!(cut(&segment(504)), Some(vec![503, 1]));
-            assert_eq!(cut(&segment(1200)), Some(vec![503, 503, 194]));
-            let mut damaged = segment(1200);
-            damaged[99] ^= 1;
-            assert_eq!(
-                [segment(503), damaged, segment(1281 - headers)].map(|it| cut(&it)),
-                [None, None, None]
-            );
-        }
     }
 }

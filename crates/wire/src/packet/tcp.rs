@@ -114,12 +114,6 @@ fn mss_offset(segment: &[u8]) -> Option<usize> {
     Some(size_of::<Header>() + option_value(options, OPTION_MSS, 2)?)
 }
 
-/// The maximum segment size among a SYN's options.
-#[inline]
-pub fn mss_among(options: &[u8]) -> Option<u16> {
-    option_value(options, OPTION_MSS, 2).map(|at| u16::from_be_bytes([options[at], options[at + 1]]))
-}
-
 /// The maximum segment size that a SYN announces.
 #[inline]
 pub fn mss(segment: &[u8]) -> Option<u16> {
