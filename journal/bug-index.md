@@ -527,7 +527,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
 - [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
-- [small-mss](bugs/small-mss.md): segments were larger than their receiver's MSS
+- [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
 - [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
 
