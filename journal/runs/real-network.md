@@ -236,3 +236,8 @@ There were 149 hosts: 50 for the switches, 64 for the instances, 32 for the traf
 - **One coordinator's host overflowed its tunnel's queue** of 2,000 datagrams in 604, 605 and 801, and lost 12,000 to 17,000. It was probably the leader's, and when that happened is not known.
 
 In a run that sheds, the count of datagrams that the traffic received is too high, probably by the switches' notices of what they shed. So the network's drops on the way out are only a lower bound there. No verdict uses that count in such a run.
+
+## The final build
+
+**The question.** With its profile, on hosts set up as in 708, does the whole tier lose nothing and settle within 5 s at 25 Mpps in three runs of three, and with a host losing power in mid-rescale? If not, does it at 12.5?
+The hosts are chosen again before each run, by the time that they have lost so far. Every run counts, and the seeds are 901 and up.
