@@ -241,3 +241,4 @@ In a run that sheds, the count of datagrams that the traffic received is too hig
 
 **The question.** With its profile, on hosts set up as in 708, does the whole tier lose nothing and settle within 5 s at 25 Mpps in three runs of three, and with a host losing power in mid-rescale? If not, does it at 12.5?
 The hosts are chosen again before each run, by the time that they have lost so far. Every run counts, and the seeds are 901 and up.
+A small cluster then asks whether an instance has become dearer since fa01eda0, with the two builds in turn on the same hosts.
