@@ -237,8 +237,46 @@ There were 149 hosts: 50 for the switches, 64 for the instances, 32 for the traf
 
 In a run that sheds, the count of datagrams that the traffic received is too high, probably by the switches' notices of what they shed. So the network's drops on the way out are only a lower bound there. No verdict uses that count in such a run.
 
-## The final build
+## The runs at c4185edd
 
-**The question.** With its profile, on hosts set up as in 708, does the whole tier lose nothing and settle within 5 s at 25 Mpps in three runs of three, and with a host losing power in mid-rescale? If not, does it at 12.5?
-The hosts are chosen again before each run, by the time that they have lost so far. Every run counts, and the seeds are 901 and up.
-A small cluster then asks whether an instance has become dearer since fa01eda0, with the two builds in turn on the same hosts.
+**The question.** With its profile, on hosts set up as in 708, does the whole tier lose nothing and settle within 5 s at 25 Mpps in three runs of three, and with a host losing power in mid-rescale? If not, at what rate does it?
+
+**It did not at any rate.** But this build made every TCP flow of the runner take the slow path (8bc5b07c), which was found only afterwards, so these runs understate the tier. The hosts were also all of family 25, where those of 801 were of family 26.
+They were the steadiest of 174, chosen again before each of the first five runs. Every run with a report failed, and none of them doubled, reordered, remapped or corrupted anything, or had two owners.
+
+| seed | Mpps | hosts of traffic | stolen: median, worst | slowest probe of a host: median, worst, ms | shed | otherwise lost | settled, s | aborts | quiet p50, p99, longest, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 901 | 25 | 32 | 0.05, 1.2 | 78, 293 | 933,914 | 55,460 | replaced, 9.8 | 114 | 25, 144, 928 |
+| 902 | 25 | 32 | 0.11, 2.1 | 86, 415 | 2,086,600 | 243,418 | 5.7, 15.9 | 333 | 32, 251, 2,063 |
+| 903 | 25 | 32 | 0.05, 2.0 | 71, 292 | 961,907 | 208,101 | 6.4, 13.5 | 117 | 28, 133, 926 |
+| 904 | 12.5 | 16 | 0.07, 1.1 | 148, 284 | 21,342 | 0 | 6.4, 9.6 | 108 | 25, 101, 548 |
+| 905 | 5 | 8 | 0.07, 2.0 | 72, 178 | 0 | 0 | 5.4, 7.8 | 83 | 24, 76, 294 |
+| 906 | 5 | 8 | 0.05, 1.5 | 35, 392 | **0** | **0** | **3.8, 4.8** | 20 | 24, 76, 652 |
+| 907 | 5 | 8 | 0.07, 2.6 | 64, 329 | 136,153 | 0 | replaced, 6.0 | 35 | 23, 129, 1,358 |
+| 908 | 5, and a source lost power | 8 | | | not known | not known | replaced, over 12 | | |
+
+Only 906 lost nothing and settled within 5 s, and it failed on `max_pause`. We gave the hosts back seconds before the report of 908 was written, so only its progress is known.
+One instance's host lost 1.1 to 2.6 cores in 905 to 907, and was kept for all three. In 908 that instance still had most of its flows when the first scale was replaced.
+
+With no Ferry, these hosts lost 0.5% of their datagrams while their cores halted, and the median host lost a whole core. While they polled that was 0.04, and the test's counts were spoilt by stragglers from the test before.
+
+An instance cost 1,281 to 1,357 ns a packet at 25 Mpps, against 687 in 801, though switches and the runner cost only 1.3 to 1.5 times as much. So the eighth ran with both builds in turn, at 3.1 Mpps on the same 27 hosts of family 26.
+
+| seed | build | ns: instance + switch | stolen, worst | shed | otherwise lost | settled, s | quiet p50, p99, longest, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 911 | fa01eda0, no profile | 674 + 2,013 | 3.3 | 0 | 0 | 0.7, 1.2 | 17, 436, 5,158 |
+| 912 | c4185edd | 1,002 + 1,871 | 2.6 | 1,481 | 0 | 1.1, 0.8 | 17, 178, 729 |
+| 913 | fa01eda0 | 662 + 2,076 | 1.8 | 0 | 0 | 1.6, 0.8 | 19, 106, 311 |
+| 914 | c4185edd | 958 + 1,800 | 0.6 | 1,461 | 0 | 0.6, 0.6 | 16, 89, 273 |
+| 915 | fa01eda0 | 632 + 1,994 | 1.1 | 4,508 | 58,450 | 0.9, 0.9 | 16, 183, 529 |
+| 916 | c4185edd | 976 + 1,841 | 0.5 | 985 | 0 | 0.5, 1.0 | 16, 54, 239 |
+| 917 | c4185edd, and a source lost power with four moves open | 1,023 + 1,978 | 0.9 | 1,528 | 0 | 3.2, 1.4 | 17, 77, 189 |
+
+So an instance had become half as dear again. Our mistake was to go on with the large runs after the first had shown that cost, and to put it down to the processors. The small comparison took a twentieth of their core-hours.
+
+## What limits it
+
+- **The worst host.** A run needs some 150 hosts to keep their cores for 40 s, and in every run at least one lost a whole core. An instance on such a host sheds, and the tunnel drops edge datagrams, which nothing resends.
+- **Datagrams, and not packets.** The switches sent 36 to 44 million in a run at any rate from 5 to 25 Mpps, since 200 of them each have a link to every worker. So on family 25 an instance at a fifth of the rate still took three fifths of the time.
+  [The multiplexer](../decisions/one-stream.md) would cut that only with dozens of switches on a host, which the runner does not start on many hosts.
+- **A scale goes at the pace of its slowest hosts.** A round waits up to 200 ms for its slowest move, and a move aborts if any of its next hops is late.
