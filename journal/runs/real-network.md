@@ -274,6 +274,10 @@ An instance cost 1,281 to 1,357 ns a packet at 25 Mpps, against 687 in 801, thou
 
 So an instance had become half as dear again. Our mistake was to go on with the large runs after the first had shown that cost, and to put it down to the processors. The small comparison took a twentieth of their core-hours.
 
+## The eighth at c2aeeec7
+
+**The question.** With 8bc5b07c taken out, is an instance as cheap across hosts as it was, and does the eighth lose nothing, also when a source loses power?
+
 ## What limits it
 
 - **The worst host.** A run needs some 150 hosts to keep their cores for 40 s, and in every run at least one lost a whole core. An instance on such a host sheds, and the tunnel drops edge datagrams, which nothing resends.
