@@ -3,6 +3,8 @@
 [On 149 machines](../decisions/batching.md#across-149-machines) three runs of eleven lost packets, two reordered some, one never began, and nearly every hold ran into `hold_deadline`.
 None of that had been traced. This entry traces each kind. Those runs' own reports were not kept, so it rests on new runs that show the same.
 
+**The large tier has not passed across machines.** [The last section](#what-limits-it) says what stands in the way.
+
 The hosts were virtual machines with other tenants beside them, and their processors differed. Their network is a tunnel over TCP, served by one thread on each host. All threads slept between turns, at ordinary priority,
 with UDP between the nodes and edge bundles.
 
@@ -258,7 +260,7 @@ They were the steadiest of 174, chosen again before each of the first five runs.
 Only 906 lost nothing and settled within 5 s, and it failed on `max_pause`. We gave the hosts back seconds before the report of 908 was written, so only its progress is known.
 One instance's host lost 1.1 to 2.6 cores in 905 to 907, and was kept for all three. In 908 that instance still had most of its flows when the first scale was replaced.
 
-With no Ferry, these hosts lost 0.5% of their datagrams while their cores halted, and the median host lost a whole core. While they polled that was 0.04, and the test's counts were spoilt by stragglers from the test before.
+With no Ferry, these hosts lost 0.4 to 0.5% of their datagrams while their cores halted, and the median host lost a whole core. While they polled it lost 0.04 of a core, but that test's count of datagrams was spoilt by stragglers from the test before.
 
 An instance cost 1,281 to 1,357 ns a packet at 25 Mpps, against 687 in 801, though switches and the runner cost only 1.3 to 1.5 times as much. So the eighth ran with both builds in turn, at 3.1 Mpps on the same 27 hosts of family 26.
 
@@ -277,6 +279,17 @@ So an instance had become half as dear again. Our mistake was to go on with the 
 ## The eighth at c2aeeec7
 
 **The question.** With 8bc5b07c taken out, is an instance as cheap across hosts as it was, and does the eighth lose nothing, also when a source loses power?
+
+These are all the runs, with the profile, on 27 hosts of family 26 that were not chosen. They had 1.5 million flows at 3.1 Mpps. None doubled, reordered, remapped or corrupted anything, or had two owners.
+
+| seed | ns: instance + switch | stolen, worst | shed | otherwise lost | settled, s | quiet p50, p99, longest, ms | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 921 | 677 + 1,839 | 0.5 | 0 | 0 | 0.6, 0.5 | 17, 36, 98 | fail: a packet was held up for 59 ms |
+| 922 | 692 + 1,842 | 0.7 | 198 | 58,916, with at least 543 datagrams that the network dropped | 1.4, 1.8 | 17, 77, 228 | fail |
+| 923 | 666 + 1,858 | 0.3 | 0 | 0 | 0.6, 0.7 | 16, 34, 96 | **pass** |
+| 924, and a source lost power with three moves open | 671 + 2,019 | 0.1 | 0 | only the dead worker's | 2.8, 0.6 | 16, 31, 66 | fail: a packet was held up for 128 ms |
+
+The cost is back to about that of fa01eda0. **The whole tier has not run across hosts at this build**, since the core-hours that were set aside for it had been spent. Its best run at 25 Mpps is still 801.
 
 ## What limits it
 
