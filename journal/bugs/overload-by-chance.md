@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["B8"]
 harm = "lost packets"
 summary = "Under overload and faults, a switch sometimes drops a packet that it should have kept or shed, or holds it too long."
-when = "Workers are overloaded while slots move. About one simulated run in a thousand or two shows it."
+when = "Workers are overloaded during or soon after moves or faults. About one simulated run in 450 shows it."
 effect = "A packet is dropped for want of room, is shed in place of a heavier sender's, or takes over 250 ms."
 remedy = "Grow the tier before it is overloaded."
 +++
@@ -38,6 +38,24 @@ Seeds marked * replay at c039e90d, those marked † at df9a86f1, and the rest at
 | 1000001900000521, at e63d5bea with the [side queue](../decisions/side-queue.md) | A packet took 50.6 ms in a move that was released without its next hop's answer. | not traced further |
 | 1000001900000274, at 4441cdff | Moving slots shed 172 packets more than their share. | not traced |
 
+### At c4185edd
+Of 4,000 fresh seeds, 2,000 from 1950000000 and the same on rings, **nine fail. Six of them fail at fa01eda0 too, where no other does.** The sample of 2,000 in `seeds.rs` passes.
+So the rate may have risen between those commits, which brought the [side queue](../decisions/side-queue.md) among other changes. Three seeds are too few to tell that from chance. These seeds were not run at ad4df48b.
+What follows is read from the runs' faults and moves. No packet was followed.
+
+| seeds | at fa01eda0 | what happened | bug |
+| --- | --- | --- | --- |
+| 1950001547 | fails | A packet took 530 ms, in a move that was released with no answer from its next hop. | [late-answer](late-answer.md) |
+| 1950001057, and on rings | fails | A store of 128 KiB filled for a worker that had crashed with the log, and was not fenced until 2 s after the faults had ended. The checker may excuse too little. | this one |
+| 1950001557 | fails | A store of 128 KiB filled 2 s after both switches and most workers had crashed. | this one |
+| 1950001888 | fails | A store of 128 KiB filled 0.16 s after a scale to one instance. | this one |
+| 1000001950001973 | fails | Light senders lost 24 packets too many, 0.09 s after a move. | probably [rescale-sheds-light-senders](rescale-sheds-light-senders.md) |
+| 1950000341 | passes | Light senders lost 86 packets too many, 0.16 s after a move. | probably the same |
+| 1000001950001930 | passes | Light senders lost 11 packets too many, 0.8 s after a move. | this one |
+| 1950001153 | passes | Moving slots shed 129 packets more than their share. | this one |
+
+The last three fail 1.6 s or more after the last fault or failover, and after further scales, which would have merged any side queue. So they were probably only redrawn.
+
 ## Fix
 A worker whose core is full while packets wait in a switch is now behind, though it runs out of packets. That leaves one whose ring is so small that it really idles for a twentieth of its time.
 With a ring of 2 KiB, a latency of 500 µs, a store of 128 KiB and twice the load that it carries, a destination still let its store fill. Real rings have 512 KiB or more.
@@ -46,7 +64,7 @@ The two seeds in which a switch became unready were first put down to slots that
 
 A link's `taken_over` keeps the time of its oldest moved packet until the last has been processed. In 1900000694 that made the backlog look 1.6 s old when it was 0.5, and kept its grace too long. This is not mended, and would not have saved that seed.
 
-So a change to a message's size or to a timer can still fail the samples of these seeds, about half as often as before.
+So a change to a message's size or to a timer can still fail the samples of these seeds, if it redraws many of them.
 
 ## Tests
 - `one_that_fills_its_core_while_packets_wait_in_a_switch_is_overloaded_though_it_runs_out` in `crates/protocol/src/overload/meter.rs`

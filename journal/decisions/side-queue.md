@@ -45,3 +45,6 @@ The first version, commit 9123e355, had half of the window, and merged a queue t
 ## What is left
 - A second move from the destination merges the side queue, and its own packets then wait as they used to.
 - It has no race with tenants or floods, and its gain has not been timed on real processes.
+- In a large tier a link with a side queue cannot write straight into its ring. What that costs a full host after a failover has not been measured.
+- Of 4,000 fresh overload seeds, [three more fail](../bugs/overload-by-chance.md#at-c4185edd) than before it and the changes that came with it.
+- Its rules in `tools/mutants` have not been run.
