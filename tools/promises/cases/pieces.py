@@ -49,8 +49,8 @@ def back(way: Way) -> Way:
 class Pieces:
     """Sends one thing at a time, puts together what comes out, and counts what is wrong with it."""
 
-    def __init__(self, t: Tier) -> None:
-        self.t, self.dice, self.names, self.step = t, random.Random(1), itertools.count(1), ""
+    def __init__(self, t: Tier, checks_mss: bool) -> None:
+        self.t, self.checks_mss, self.dice, self.names, self.step = t, checks_mss, random.Random(1), itertools.count(1), ""
         self.wrong, self.keeps_sizes, self.cut = collections.Counter[str](), False, 0
         self.connections = list[tuple[Way, Way, int, bool, list[int]]]()
 
@@ -101,7 +101,7 @@ class Pieces:
         beyond = way_of(*self.segment(way, SYN, numbers[0] - 1, 0, ours)[0])
         self.segment(back(beyond), SYN | ACK, numbers[1] - 1, numbers[0], theirs)
         self.segment(way, ACK, numbers[0], numbers[1])
-        self.connections.append((way, beyond, min(sizes), self.keeps_sizes, numbers))
+        self.connections.append((way, beyond, min(sizes), self.keeps_sizes and self.checks_mss, numbers))
 
     def converse(self) -> None:
         for way, beyond, mss, keeps_size, numbers in self.connections:
@@ -124,14 +124,15 @@ def way_of(vni: int, packet: bytes) -> Way:
     return vni, (socket.inet_ntoa(packet[12:16]), ports[0]), (socket.inet_ntoa(packet[16:20]), ports[1])
 
 
-@case("pieces:upgrade", "B6 B8 D104", 50, needs_old=True, env=NAT_LOG)
-@case("pieces:upgrade-by-udp", "B6 B8 D104", 50, needs_old=True, env=NAT_LOG | BY_UDP)
-def pieces(env: dict[str, str]) -> None:
+@case("pieces:upgrade", "B6 B8 D104", 50, needs_old=True, env=NAT_LOG, checks_mss=False)
+@case("pieces:upgrade-by-udp", "B6 B8 D104", 50, needs_old=True, env=NAT_LOG | BY_UDP, checks_mss=False)
+@case("pieces:small-mss", "B8", 50, "small-mss", needs_old=True, env=NAT_LOG, checks_mss=True)
+def pieces(env: dict[str, str], checks_mss: bool) -> None:
     """Tenants and VIPs keep their bytes at each step of an upgrade. Once it is finalized, no piece is too large."""
     ports = itertools.count(2000)
     with tier(env, program=os.environ["OLD_FERRY"]) as t:
         add_tenant(t, "shared", 11)
-        hosts, kinds = Pieces(t), [(TENANTS, SERVER), (11, SERVER), (OUTSIDE, VIP)]
+        hosts, kinds = Pieces(t, checks_mss), [(TENANTS, SERVER), (11, SERVER), (OUTSIDE, VIP)]
 
         def talk(step: str) -> None:
             hosts.step = step
