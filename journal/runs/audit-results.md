@@ -128,6 +128,9 @@ Every run of [`make promises`](../../tools/promises/README.md#the-check) that is
 | fb25394a | seed 370513, for 5m, with options `--shared-hosts 2 --narrow` | 19.2% | **fail**: lost: 481 times; wrongly reset: 6 times; late heir: 34 times |
 | fb25394a | seed 231202, for 5m, with options `--shared-hosts 1 --at-rings` | 21.1% | **fail**: lost: 6 times; wrongly reset: 1 times; late heir: 2 times |
 | fb25394a | seed 730008, for 5m, with options `(none)` | 19.1% | **fail**: lost: 387 times; wrongly reset: 2 times; paused: 164 times |
+| c4185edd | seed 310153, for 5m, with options `--shared-hosts 2 --narrow` | 0.8% | **fail**: lost: 16 times; refused late: 165 times; paused: 25 times |
+| c4185edd | seed 390070, for 5m, with options `--shared-hosts 1 --at-rings` | 0.8% | **fail**: refused late: 4 times; late heir: 3 times; paused: 252 times |
+| c4185edd | seed 92754, for 5m, with options `(none)` | 0.7% | **fail**: refused late: 1 times; paused: 476 times |
 
 <!-- end of runs -->
 

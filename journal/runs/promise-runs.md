@@ -28,6 +28,7 @@ Every run that was recorded, the failed ones too:
 | d0d3e2ec | 12 | `audit:mixed`, `audit:udp`, `evening`, `fleet:rack-rounds`, `flood:syns` |
 | 0cc028f5 | 191 | `audit:mixed`, `audit:rings`, `empty-tier-refuses`, `fleet:rack-rounds`, `flood:scan`, `flood:udp`, `full-link:queue`, `kept-udp`, `switches`, `switches:late-hop`, `switches:small-buffer`, `upgrade:by-restarts` |
 | fb25394a | 192 | `audit:mixed`, `audit:rings`, `audit:udp`, `config`, `empty-tier-refuses`, `evening`, `fleet:rack-rounds`, `flood:scan`, `flood:syns`, `flood:udp`, `full-link`, `full-link:drain`, `full-link:queue`, `heir-streams:crowded`, `kept-udp`, `nat-log`, `slow-hop:uneven`, `switches`, `switches:late-hop`, `switches:small-buffer`, `tells`, `upgrade:by-restarts` |
+| c4185edd | 282 | `accounts:predictions`, `accounts:traces`, `audit:mixed`, `audit:rings`, `audit:udp`, `empty-tier-refuses`, `evening`, `fleet:dead-switch`, `flood:scan`, `flood:syns`, `flood:udp`, `full-link`, `full-link:drain`, `full-link:queue`, `heir-streams:crowded`, `kept-udp`, `many-tenants`, `nat-log:stuck-disk-no-wait`, `quarantine:amid-scales`, `router:busy`, `router:late`, `slow-hop:just-late`, `slow-hop:uneven`, `switches`, `switches:late-hop`, `switches:small-buffer` |
 
 <!-- end of runs -->
 
