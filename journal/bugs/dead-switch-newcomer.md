@@ -5,7 +5,7 @@ harm = "refusal"
 summary = "An instance that starts beside a dead switch, and gets its first slots by a failover, waits the router's hold time again."
 breaks = ["B16", "D94"]
 when = "An instance starts while a switch is dead, and inherits slots before any has been moved to it."
-effect = "Its quarantine lasts longer, for DNS up to 44 s from its start. Until then each new UDP flow is refused for a second."
+effect = "Its quarantine lasts longer, for DNS up to 44 s from its start. That can go on for up to 11 s after the switch is back. Until then each new UDP flow is refused for a second."
 remedy = "`ferry forget` the switch first."
 +++
 
@@ -31,6 +31,8 @@ A few bytes in an offer for each silent switch. A source that runs a build of fo
 ## What is left
 
 A review found that a successor gets no offer, so one that has only just started still waits. The leader or the switches would have to tell it. That has not been built.
+
+Such a successor also cannot know whether the switch was [losing its flows' packets](forgotten-too-soon.md) until it came back, so it waits one more timeout then. The same can follow many moves between new instances, since each takes a tenth off the known silence.
 
 ## Tests
 

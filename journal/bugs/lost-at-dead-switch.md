@@ -12,7 +12,7 @@ With the default timeouts that cannot happen within the router's hold time. But 
 The watermark waits for a silent switch. When a new life of it spoke, the watermark caught up at once, and the flows whose packets had been lost seemed idle. [full-socket](full-socket.md) was the same for a frozen switch.
 
 ## Fix
-A worker applies that bug's rule in the dead switch's place. When a new life speaks, it holds the watermark for the longest timeout that can have run out since it heard the old one. That counts for no longer than the router's hold time.
+A worker applies that bug's rule in the dead switch's place. When a new life speaks, it holds the watermark for the longest timeout that can have run out since the old one's last watermark. That counts for no longer than the router's hold time.
 The gap ends when the table lists the new life. A first try ended it when the worker heard that life, and so prolonged the quarantine of a worker that had only been cut off.
 
 That left [three more cases](forgotten-too-soon.md).

@@ -19,5 +19,8 @@ A switch that leaves in good order holds no watermark back, since it has told th
 
 The [lenient hold](forgotten-too-soon.md) could follow every leave. That was not built: each restart of a switch would keep idle flows for 45 s, and the hold gives way when ports are short, as they are in this seed.
 
+## Review
+A model that wrote none of this accepted it as a requirement, since a router that follows `/readyz` within the drain timeout meets it. It had one reservation. A nearly idle switch stops after one quiet second, which does not cover a router that takes its whole 30 s, and Ferry does not report that.
+
 ## Tests
 - `the_seed_in_which_the_router_sends_a_stream_to_a_stopped_switch_gives_its_port_to_no_other_tenant` in `crates/sim/tests/seeds.rs`, expected to fail
