@@ -5,7 +5,7 @@ breaks = ["D28"]
 harm = "delay"
 summary = "Beside a flood at one VIP, some requests of other tenants take over 50 ms."
 when = "A VIP is flooded at twice what its worker carries, and its slots move, or a switch or the worker stalls."
-effect = "Other tenants lose nothing, but one request in fourteen takes 50 to 150 ms during a drain, where most take 14 otherwise. If the flood also fills the switches' cores, some can take half a second."
+effect = "During a drain, 7 to 19% of other tenants' requests take over 50 ms, where most take 14 otherwise. Some take half a second. In one run of 21 the longest took 1.4 s, and 5 of 4,479 got no answer, for a reason that is not known."
 remedy = "Limit the flood upstream."
 mechanism = "Overload and floods"
 +++
@@ -13,7 +13,7 @@ mechanism = "Overload and floods"
 # flood-delays: beside a flood at one VIP, some requests of other tenants take over 50 ms
 
 ## How it showed
-`tools/promises/run 'flooded-vip:*'` allows a request of four packets 50 ms. [The decision](../decisions/floods.md#on-real-processes) has the figures.
+`tools/promises/run 'flooded-vip:*'` allows a request of four packets 50 ms. [The decision](../decisions/floods.md#on-real-processes) has the first figures, and [a later run](../runs/floods-and-customers.md) those of the release build.
 
 ## Cause
 A flood may use a tenth of its link's window, and that doubles whenever the worker runs out of packets. A stall of a switch, a move's hold and a destination that has few slots yet all leave the worker idle for a moment.
