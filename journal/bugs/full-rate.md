@@ -3,9 +3,9 @@ status = "open"
 severity = "high"
 breaks = ["B3", "B14"]
 harm = "lost packets"
-summary = "The large tier does not pass every time: a scale can delay packets by over 50 ms, and over UDP a few can be shed."
-when = "Harborline's example runs on one machine of 32 cores, at 12.5 Mpps or more, or at 5 Mpps over UDP."
-effect = "A scale can delay packets by 60 to 120 ms, and by seconds if the hypervisor takes much of the machine. Over UDP on a slower machine it is up to 230 ms, and some tens are shed. Nor has that tier passed on separate machines."
+summary = "The large tier does not pass every time: on a busy machine a scale can delay packets by over 50 ms."
+when = "Harborline's example runs at 25 Mpps on one machine of 32 cores whose neighbours slow it, or has the NAT log on or thousands of named tenants."
+effect = "A scale can delay packets by 90 to 200 ms. On a still slower machine, or with the NAT log, it can be seconds, and packets are shed. Nor has that tier passed on separate machines."
 remedy = "Size a tier by the measured rates."
 +++
 
@@ -49,7 +49,8 @@ which the simulator does not have. What a full machine does to a pause has its r
 `a_review_builds_no_new_list_while_the_switches_stay_the_same` in `crates/protocol/src/age/watermark.rs` is for the cause that is mended.
 
 ## Where it stands
-With [a tick](../decisions/the-hosts-tick.md), [rounds](../decisions/rounds.md) and cheaper packets, f523e5e4 carries the full rate and sheds nothing, and [passes three runs of five](../runs/where-the-time-goes.md#beside-ad4df48b). The sections above are from before that.
+With [a tick](../decisions/the-hosts-tick.md), [rounds](../decisions/rounds.md) and cheaper packets, c2aeeec7 carries the full rate and [passes three runs of five](../runs/the-evening.md). It shed nothing in them. The two failures had 3 and 8 s stolen, and delays of 87 and 201 ms.
+Half the rate, and 5 Mpps over UDP, each passed three of three. [The NAT log or named tenants](../decisions/nat-log-cost.md) take the room that is left. The sections above are from before all that.
 
 ## Before format 9
 [At fa8572a1](../runs/earlier-performance.md#at-fa8572a1-with-format-7), on 32 cores of an EPYC of family 25, in turn with 8a53ebb8:

@@ -111,7 +111,7 @@ The runs of family 25 were on one virtual machine whose hypervisor took a large 
 
 ## Beside ad4df48b
 
-ad4df48b and f523e5e4 ran `harborline` and `eighth` in turn, five times each, after `make build`, on 32 cores of family 25 that ran nothing else. [The performance page](../../docs/performance.md) has f523e5e4's other figures.
+ad4df48b and f523e5e4 ran `harborline` and `eighth` in turn, five times each, after `make build`, on 32 cores of family 25 that ran nothing else.
 
 | `harborline` | ad4df48b | f523e5e4 |
 | --- | --- | --- |
@@ -129,6 +129,8 @@ The medians' ratio is 0.59, and the pairs' are 0.53 to 0.64. The comparison flat
 `eighth` passed all ten runs. In instance and switch a packet cost 828 to 917 ns at ad4df48b, and 632 to 701 at f523e5e4. A flow took 186 to 203 bytes, and then 201 to 206.
 
 ## What stands in the way
+
+This list is of f523e5e4. [Later runs](the-evening.md) pass at half the rate and over UDP, and [time the NAT log and named tenants](../decisions/nat-log-cost.md). The full rate still fails when the hypervisor takes a few seconds.
 
 - **Short spikes, and not the average load.** The two failures had nine cores idle on average, and under a second stolen. A packet waited 73 ms just after the scale began in one, and 65 ms a second into it in the other. All five runs had spikes of 46 to 58 ms with no scale. None has been traced.
 - **The tick takes 14 ms of the 50** on family 25, before a move adds anything.
