@@ -67,4 +67,5 @@ No accepted packet was lost. Size a tier by those rates, with cores to spare for
 Only read. It has no marked test, for the reason above.
 
 ## With a death in mid-rescale
-`harborline-killed` failed two runs of two on family 26, with nothing lost. Flows of other workers were delayed by up to 72 ms during the failover. [The runs](../runs/busy-tiers.md) have what is known.
+A failover has all 200 switches write their tables and search their stores, which takes several cores for 0.3 s. On family 25, which has about three to spare, `harborline-killed` failed twelve runs of twelve:
+flows of other workers were delayed by 150 to 350 ms. [The trace and what was tried](../decisions/failover-on-a-full-host.md) have more, and [the runs](../runs/busy-tiers.md) include those on family 26.

@@ -34,6 +34,8 @@ It applies to tiers of 25 switches or more, and to every change that was written
 The limit of 50 ms is on what a packet takes beyond the usual 11.5. The runs did not take turns, other jobs used some of the machine, and the first pass lost a third as many slots, so **this is weak evidence.**
 In the last run the rise at the fence was gone, and the one that is left came with the successors' announcements. That run also had a stall of 113 ms with no operation running.
 
+Three runs each on family 25, in turn with a build that lacks it, [all failed, and showed no gain](failover-on-a-full-host.md).
+
 ## What it costs
 A failover waits for a majority of the switches, which is about 50 ms longer. One that must wait for all of them is 100 ms longer.
 
