@@ -22,6 +22,8 @@ An audit on three crowded cores shed 215 packets a second after a partition, as 
 A tier grew from three instances to six, with its switches and the runner, on three cores of a busy machine. Two runs of three shed 14,729 and 20,239 packets, until seconds after the rescale had ended, and delayed none by over 156 ms.
 At 2514181 three runs shed nothing, and their longest delays were 111 to 442 ms. In the simulator, a source that has half its core for 450 ms of a move sheds 855 to 1,353 packets.
 
+`bad-evening` and `far-log` [shed 16,000 and 74,000 packets](../runs/busy-tiers.md#the-failures) at c2aeeec7 while a compiler took many of their cores. Each began to shed before its first scale, so the scale did not cause that.
+
 ## Cause
 It came with the fix of [shared-core](shared-core.md). A worker sheds once packets have waited 110 ms, whoever has taken its core, and the new workers take time from the old.
 

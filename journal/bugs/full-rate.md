@@ -4,8 +4,8 @@ severity = "high"
 breaks = ["B3", "B14"]
 harm = "lost packets"
 summary = "The large tier does not pass every time: on a busy machine a scale can delay packets by over 50 ms."
-when = "Harborline's example runs at 25 Mpps on one machine of 32 cores whose neighbours slow it, or has the NAT log on or thousands of named tenants."
-effect = "A scale can delay packets by 90 to 200 ms. On a still slower machine, or with the NAT log, it can be seconds, and packets are shed. Nor has that tier passed on separate machines."
+when = "Harborline's example runs at 25 Mpps on one machine of 32 cores whose neighbours slow it, or has the NAT log on or thousands of named tenants, or loses an instance in mid-rescale."
+effect = "A scale can delay packets by 90 to 200 ms, and a failover during one by up to 350. On a still slower machine, or with the NAT log, it can be seconds, and packets are shed. Nor has that tier passed on separate machines."
 remedy = "Size a tier by the measured rates."
 +++
 
@@ -68,4 +68,4 @@ Only read. It has no marked test, for the reason above.
 
 ## With a death in mid-rescale
 A failover has all 200 switches write their tables and search their stores, which takes several cores for 0.3 s. On family 25, which has about three to spare, `harborline-killed` failed twelve runs of twelve:
-flows of other workers were delayed by 150 to 350 ms. [The trace and what was tried](../decisions/failover-on-a-full-host.md) have more, and [the runs](../runs/busy-tiers.md) include those on family 26.
+flows of other workers were delayed by 150 to 350 ms. [The trace and what was tried](../decisions/failover-on-a-full-host.md) have more, and [the runs](../runs/busy-tiers.md) include those on family 26, where the final code passed one of two.

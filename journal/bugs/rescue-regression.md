@@ -13,6 +13,7 @@ Moved flows waited behind the queue that came with them, which 8a53ebb8 shed. An
 
 ## Fix
 The leader hands the queue over a few slots at a time, and windows change gradually. [The decision](../decisions/rescue.md) has the traces, the options and the cost.
+Moved flows now take 8 to 24 ms, depending on the machine. That is within the promised 50, and still longer than the 6 that 8a53ebb8 got by shedding the queue.
 
 ## Tests
 - `a_rescue_delays_no_moved_flow_by_over_15_ms_and_soon_ends_the_shedding` in `crates/sim/tests/races/overload/hand_overs.rs`

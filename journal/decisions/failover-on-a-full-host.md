@@ -1,7 +1,7 @@
 # A failover needs more time than a nearly full host has
 
 ## The problem
-`harborline-killed` passes on 32 cores of family 26, where half of the cores are idle at rest. On family 25 a packet costs half as much again, and there it **failed twelve runs of twelve.**
+`harborline-killed` [passes some runs](../runs/busy-tiers.md#every-large-fault-with-the-profile) on 32 cores of family 26, where a third to a half of the cores are idle. On family 25 a packet costs half as much again, and there it **failed twelve runs of twelve.**
 The last six runs counted no violation and shed nothing. Of the first six only the first three reasons were kept, and all of those were delays or pauses.
 
 In those runs every worker's packets are late, and the runner is itself 80 to 240 ms behind, so the whole host is full. There are two rises. One comes at 19.4 s, when the killed switch has joined again and the
@@ -19,7 +19,7 @@ A shortened copy ran under `perf` on family 26, at fa01eda0 with the profile. It
 | the failover, for 0.3 s | 20 to 23.5 | The writes take 0.7 cores, and the search of the stores 0.4. |
 
 Apart from those, the extra time is spread over hundreds of functions. Times 1.5, the peaks need about 35 cores. On family 25 the whole run leaves 2.5 to 4.2 cores idle on average,
-and `harborline` passes with 2 to 13 ms to spare. So to pass there, a scale and a failover together would have to cost no more than a scale does now.
+and `harborline` passes with little to spare. So to pass there, a scale and a failover together would have to cost no more than a scale does now.
 
 ## The options
 All ran on family 25 with the profile of 40257b9b and fresh seeds. The first two rows took turns, and so did the last two, on another host whose packets cost about 4% more.

@@ -54,6 +54,9 @@ These are all the runs of the whole scenarios, on the same machine and with no p
 The last killed nobody, and so says nothing of a death. Its kill waits for a move that begins 300 ms after the command, and by then the last had begun. The old build's whole rescale took 230 to 270 ms here, so the scenario needs an earlier moment on a machine this fast.
 The kill now comes 100 ms after the command. With seed 58402, at 0c27ffd5, it struck a destination that had 68 slots and more in transit. The run passed: moved flows took 14.7 ms at most, and the tier settled in 2.6 s.
 
+At c2aeeec7, on family 25 with the profile, `rescue` passed five runs of five, and moved flows took 21.6, 22.9, 16.2, 11.3 and 23.7 ms. **So the aim of 15 ms is missed on the slower machine,** in four runs of five.
+That was not traced. The guess is that a packet costs more there, so the busiest slot brings a longer backlog. [Later runs on family 26](../runs/busy-tiers.md#every-large-fault-with-the-profile) took 11.7 and 11.8 ms.
+
 ## What it costs
 A rescue takes about 0.1 s longer, in 75 moves and not 45, and its sources shed for 80 ms longer. Fewer packets are shed at the destinations, so the totals above are equal within their noise.
 In the simulator, whose slots have next to nothing to copy, the pacing alone takes moved flows from 20 ms to 6, and sheds 2,677 packets after the command where 2,224 were shed.

@@ -1,7 +1,7 @@
 # Busy tiers that should not shed, and the large faults
 
 `scenarios/busy/` has seven tiers of 7 to 12 instances, with 0.8 to 2 Mpps of plain VXLAN and uneven traffic. The question was whether a worker that sheds there is really over its capacity, and whether a plan put it there.
-**No plan was seen to overload its destination.** What was shed began before any operation, or at ad4df48b. Each cell below is one run with no trained profile, and gives the longest delay of a moved flow.
+**No plan was seen to overload its destination.** What was shed in the first runs began before any operation, or at ad4df48b. [The latest runs](#every-large-fault-with-the-profile) are at the end. Each cell below is one run with no trained profile, and gives the longest delay of a moved flow.
 
 ## As first written, on 32 cores of family 25
 
@@ -55,3 +55,61 @@ One run each on rings, on family 26, with c7a89452 and the cheaper reroutes. The
 
 Both failures came 2.3 to 2.4 s after the instance was killed. In the second, every packet's delay rose three times within 250 ms. That fits the fence and the naming of successors, at each of which 200 switches write their
 tables at once, and the successors' announcements, for each of which a switch looks through all that it has stored for the dead worker. They have since been [traced, and the writes spread](../decisions/staggered-fence.md).
+
+## Every large fault, with the profile
+
+**`make large-faults` has not passed as a whole.** These are all the later runs on family 26, built with `make build`, one at a time on 32 cores. None doubled, reordered, remapped or corrupted a packet.
+c4185edd had [a change that made every TCP flow dear](../bugs/small-mss.md), and c2aeeec7 is the same without it. Shedding is expected only in the three of `rescue`.
+
+| scenario | links | build | seed | verdict | moved flows' longest, ms | shed | stolen, s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `bad-evening` | rings | c2aeeec7 | 1799586382 | **fail** | 322 | 259,490 | 1 |
+| `bad-evening` | rings | c2aeeec7 | 1799586382 | **fail** | 216 | 16,426 | not read |
+| `bad-evening` | UDP | fa01eda0 | 1799581668 | pass | 6.9 | 0 | 1 |
+| `buffer-blowup` | rings | c2aeeec7 | 1799586678 | pass | 10.5 | 0 | 0 |
+| `buffer-blowup` | UDP | fa01eda0 | 1799581719 | pass | 32.6 | 0 | 4 |
+| `control-faults` | UDP | fa01eda0 | 1799581898 | pass | 4.4 | 0 | 0 |
+| `dying-leaders` | rings | fa01eda0 | 1799581433 | pass | 7.1 | 0 | 1 |
+| `dying-leaders` | UDP | fa01eda0 | 1799582886 | pass | 7.0 | 0 | 0 |
+| `eighth-leader-killed` | UDP | fa01eda0 | 1799581697 | pass | 3.8 | 0 | 0 |
+| `eighth-log-frozen` | UDP | fa01eda0 | 1799582144 | pass | 5.6 | 0 | 2 |
+| `far-log` | rings | c2aeeec7 | 1799586434 | **fail** | 513 | 48,114 | 0 |
+| `far-log` | rings | c2aeeec7 | 1799586434 | **fail** | 188 | 73,939 | not read |
+| `far-log` | UDP | fa01eda0 | 1799582911 | pass | 7.0 | 0 | 0 |
+| `harborline-killed` | rings | c4185edd | 1799584472 | **invalid** | 8,752 | 12,042,871 | 9 |
+| `harborline-killed` | rings | c4185edd | 1799584527 | **invalid** | 3,568 | 4,752,191 | 3 |
+| `harborline-killed` | rings | c2aeeec7 | 1799585994 | pass | 52.4 | 0 | 3 |
+| `harborline-killed` | rings | c2aeeec7 | 1799586036 | **fail** | 74.2 | 736 | 3 |
+| `heavy-flows` | rings | c2aeeec7 | 1799586452 | pass | 4.4 | 0 | 0 |
+| `heavy-flows` | UDP | fa01eda0 | 1799582927 | pass | 5.1 | 0 | 0 |
+| `hot-worker` | rings | c2aeeec7 | 1799586413 | pass | 3.6 | 0 | 0 |
+| `hot-worker` | UDP | fa01eda0 | 1799582203 | pass | 3.7 | 0 | 1 |
+| `late-switches` | rings | fa01eda0 | 1799581457 | pass | 6.7 | 0 | 0 |
+| `late-switches` | UDP | fa01eda0 | 1799583071 | pass | 9.4 | 0 | 0 |
+| `lossy-pair` | rings | fa01eda0 | 1799581481 | pass | 32.5 | 0 | 1 |
+| `lossy-pair` | UDP | fa01eda0 | 1799583095 | pass | 6.9 | 0 | 0 |
+| `owner-faults` | UDP | fa01eda0 | 1799581940 | pass | 19.6 | 0 | 2 |
+| `rescue` | rings | c4185edd | 1799584849 | pass | 11.7 | 3,951,557 | 0 |
+| `rescue` | UDP | fa01eda0 | 1799581638 | pass | 11.8 | 3,710,743 | 0 |
+| `rescue-destination-killed` | rings | c4185edd | 1799584914 | pass | 13.6 | 3,873,303 | 4 |
+| `rescue-destination-killed` | UDP | fa01eda0 | 1799582167 | pass | 11.6 | 3,680,960 | 0 |
+| `rescue-leader-killed` | rings | fa01eda0 | 1799581404 | pass | 10.1 | 3,546,943 | 1 |
+| `rescue-leader-killed` | rings | c4185edd | 1799584881 | pass | 16.0 | 4,081,573 | 11 |
+| `rescue-leader-killed` | UDP | fa01eda0 | 1799582857 | pass | 9.5 | 3,691,912 | 0 |
+| `switch-churn` | rings | c2aeeec7 | 1799586700 | pass | 8.1 | 0 | 0 |
+| `switch-churn` | UDP | fa01eda0 | 1799582116 | pass | 2.6 | 0 | 0 |
+
+The shortened `harborline-killed` also passed once under `perf`, and the whole one [failed twelve runs of twelve on family 25](../decisions/failover-on-a-full-host.md).
+
+### The failures
+
+- **`harborline-killed` at c4185edd** could not carry the rate, because of that change. In the first run 471,916 more packets were lost than the switches named as shed. The runner's own sockets had dropped 2,563 datagrams, so the run is invalid, and those losses were not traced.
+- **`harborline-killed` at c2aeeec7** failed once in two. A packet took 63 ms more than usual at the failover, as on family 25. That run also shed 736 packets before its measured traffic began, which **was not traced.**
+- **`bad-evening` and `far-log` on rings, at c2aeeec7,** shed and delayed packets, also while no operation ran. For seconds at a time the median delay was 4 ms and not 1, which fits waits for a core.
+  To check that, both ran again on the same seeds beside `top`, and both failed again. A compiler that should not have been running then took up to 29 cores, and time was stolen too.
+  So the second pair was not on an idle machine. The first pair probably was not either, but nothing recorded that. **A fault in c2aeeec7 is not ruled out,** and these two need a run on idle cores.
+
+### What has no result
+
+`control-faults`, `owner-faults`, `eighth-leader-killed` and `eighth-log-frozen` have not run on rings since the table before this one. `make large-faults` also runs `harborline-killed` by UDP, which was not tried:
+32 cores carry about 10 Mpps that way, and it offers 25. The 104 ms of `dying-leaders` on family 25 did not recur on family 26, and is still not explained.
