@@ -74,3 +74,16 @@ function or one message. It does not show that a client would suffer without the
 | A hold with no time left ends without its export | not traced | a new test |
 | A packet of a switch's earlier life is not processed | A worker that has heard the later life has given up on it | a new test, at the slot's next owner |
 | A switch that is done does not vote | As a rule it is taken out of the table at once | a new test, in which it stays listed |
+
+## Rules that did not compile
+
+`--check` shows only that a rule's code is still there. At c2aeeec7 the whole tool did not build, since 23 rules replaced a part of an expression or a constant, or named something that was gone. They have been rewritten, and only those 23 were then run.
+Eighteen fail their tests. These five survive, and it has not been traced whether the test or the rewritten rule is too weak:
+
+- A switch passes on which switches other workers know to be ready.
+- A turn sends only a few barrier pings. The rule no longer lifts the whole limit, which is the size of an array.
+- A switch's linger leaves room for a hold until its waits have used that up.
+- A slot's new owner logs its forwards.
+- An overloaded source retries once, which sets the pace.
+
+So `make mutants` does not pass, and the other 950 rules have no current result.

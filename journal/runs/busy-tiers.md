@@ -107,7 +107,9 @@ The shortened `harborline-killed` also passed once under `perf`, and the whole o
 - **`harborline-killed` at c2aeeec7** failed once in two. A packet took 63 ms more than usual at the failover, as on family 25. That run also shed 736 packets before its measured traffic began, which **was not traced.**
 - **`bad-evening` and `far-log` on rings, at c2aeeec7,** shed and delayed packets, also while no operation ran. For seconds at a time the median delay was 4 ms and not 1, which fits waits for a core.
   To check that, both ran again on the same seeds beside `top`, and both failed again. A compiler that should not have been running then took up to 29 cores, and time was stolen too.
-  So the second pair was not on an idle machine. The first pair probably was not either, but nothing recorded that. **A fault in c2aeeec7 is not ruled out,** and these two need a run on idle cores.
+  So the second pair was not on an idle machine. The first pair probably was not either, but nothing recorded that.
+  A third pair, on seeds 131184672 and 388782024, ran by mistake beside two small tiers under a flood. `bad-evening` shed 580,155 packets, and `far-log` failed with 52 ms. So a few busy neighbours are enough to make such a tier shed, as in [crowded-rescale](../bugs/crowded-rescale.md).
+  On idle cores, with the first seeds, neither shed anything. `far-log` passed, with 6 ms. **`bad-evening` still failed,** with 78 ms. That run had 3 s stolen, and the runner itself sent 65 ms late, but it was not traced.
 
 ### What has no result
 

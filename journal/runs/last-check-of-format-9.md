@@ -152,7 +152,7 @@ These were checked by reading, and accepted.
 | A race that counts datagrams returns at once on rings (7569ecbf). | Unchanged by datagrams. On rings it now passes and asserts nothing. |
 | A case waits until a switch is ready (27a52f5a). | As strict from then on. |
 | A successor answers all UDP at a VIP (4414eac4, ef018831). | Stricter for the client, and weaker about reflection, which has a test that is expected to fail. |
-| The check of an MSS moved from `pieces:upgrade` to `pieces:small-mss`, once that bug was open again. | The same checks, in two cases. The checker's own change, which nobody else has read. |
+| The check of an MSS moved from `pieces:upgrade` to `pieces:small-mss`, once that bug was open again. | The same checks, in two cases. Another reader found it as strict. |
 | The case `fragments`, the rules of tenants, and the runner's hash of a named tenant's flow | As strict, or stricter. |
 | The side queue's races need a backlog of 300 packets, where their first form wanted 3,000. | That only shows that the scene was set. Their limits are the promises'. |
 | After a switch's return, the cap on a quarantine counts from the last worker that joined meanwhile (96a0901f). | Weaker on time. It excuses refusals and never a remap, for one timeout after the return at most. |

@@ -1,7 +1,7 @@
 # Harborline's evening, run by run
 
 All runs had fresh seeds, on virtual machines of 32 EPYC cores of family 25 that ran nothing else. Each table is of one machine, where the builds ran in turn. None of a table's runs is left out.
-Branches `spikes-bench-2` to `spikes-bench-7` have the scripts. A shortened evening lasts 11 s, with its scales at 2 and 6.5 s, so a scale that takes over 4.5 s is replaced and fails the run.
+The scripts are in `bench/` at b0a2b1bd, 98374289, d0641f68, 423bd48d, 48c92cb5 and d52eef66. A shortened evening lasts 11 s, with its scales at 2 and 6.5 s, so a scale that takes over 4.5 s is replaced and fails the run.
 
 ## c2aeeec7 beside ad4df48b
 
