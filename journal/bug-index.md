@@ -327,7 +327,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rate-quota-leaks](bugs/rate-quota-leaks.md): A tenant opened half as many flows again as its rate quota
 - [reordered-releases](bugs/reordered-releases.md): a source that had released many slots was sent nothing for 120 ms
 - [rescale-sheds-light-senders](bugs/rescale-sheds-light-senders.md) (**open**): light senders lose a burst of packets as an overloaded worker begins to hand over
-- [rescue-regression](bugs/rescue-regression.md) (**open**): a scale out of an overload delays packets for longer than it did
+- [rescue-regression](bugs/rescue-regression.md): a scale out of an overload delayed packets for longer than it used to
 - [rescue-tail](bugs/rescue-tail.md): shedding goes on after the overload is over
 - [reused-link](bugs/reused-link.md): a redirect leaves a link that hangs at its first lost datagram
 - [ring-spill](bugs/ring-spill.md): one stall leaves a busy worker on datagrams, and shedding for good

@@ -26,8 +26,8 @@ Seeds marked * replay at c039e90d, those marked † at df9a86f1, and the rest at
 | 1000001900000237* | A worker emptied its ring of 2 KiB for a moment, and so said that it had time to spare. Nothing was shed, and the store filled. | partly mended |
 | 1900000626†, 1000001960500809, 1000001961502453 | The checker counted the grace after an outage from the end of the faults, though a leader came only 1.4 s later. | checker corrected |
 | 1961000310, 1000001960500357 | The run forgot a cut once the tier had drained, before the switch had heard from every worker again. | checker corrected |
-| 1900000694†, 1910001291† | [stall-sheds](stall-sheds.md): a fault's backlog outlasts the time that the checker allows for recovery. | open |
-| 1000001900000591† | [late-answer](late-answer.md): a next hop died just before a move. | open |
+| 1900000694†, 1910001291† | [stall-sheds](stall-sheds.md): a fault's backlog outlasts the time that the checker allows for recovery. | open; [the checker now excuses the first](../decisions/redrawn-seeds.md#a-stream-for-each-link) |
+| 1000001900000591† | A next hop died just before a move, and the source had used its one retry on another. | mended |
 | 1000001960500678 | A successor was cut off from the leader before the death. It served only when that cut ended, which the checker does not allow for. | open |
 | 1961001306 | A switch was told to withdraw over an instance that had fallen silent, while the leader was cut off from the other switch. | open |
 | 1000001961501669 | A failover came ten seconds late, after an outage. | not traced further |
@@ -47,6 +47,7 @@ So a change to a message's size or to a timer can still fail the samples of thes
 
 ## Tests
 - `one_that_fills_its_core_while_packets_wait_in_a_switch_is_overloaded_though_it_runs_out` in `crates/protocol/src/overload/meter.rs`
+- `nor_does_one_that_falls_mute_after_another_has` in `crates/sim/tests/races/overload.rs`
 - `a_slot_that_has_moved_past_a_silent_next_hop_is_not_held_up` in `crates/sim/tests/open_seeds.rs`. It used to fail, and has since been redrawn.
 
 No one seed goes on failing from one change to the next. `simulate seeds 4000 --from 1960000000` has shown it.
