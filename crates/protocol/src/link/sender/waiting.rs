@@ -64,7 +64,7 @@ impl Link {
             let is_spared = self.admission.shed(now, store_used, &mut shed);
             let has_room = self.may_admit(now);
             if !has_room && !is_spared {
-                return;
+                return self.feed_side_queue(now, number, timing);
             }
             self.admit_oldest(has_room, &mut number, timing);
         }
@@ -72,6 +72,7 @@ impl Link {
 
     /// Numbers all that wait, whatever the window.
     pub fn admit_all(&mut self, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
+        self.merge_side_queue(self.mixed_until, timing);
         while self.admission.waiting_bytes() > 0 {
             self.admit_oldest(true, &mut number, timing);
         }
@@ -100,6 +101,7 @@ impl Link {
     pub(super) fn demand(&self, now: Time) -> Demand {
         // What a move has set aside does not wait for this worker.
         let oldest = self.stored().find(|it| !it.set_aside).map_or(Time::NEVER, |it| it.accepted_at);
-        self.admission.demand(now, self.queued_packets, oldest.min(self.oldest_unread_in_ring()))
+        let oldest = oldest.min(self.oldest_unread_in_ring());
+        self.with_side_queue(self.admission.demand(now, self.queued_packets, oldest))
     }
 }
