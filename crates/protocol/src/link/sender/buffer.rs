@@ -32,7 +32,7 @@ impl Link {
     fn may_borrow(&self) -> bool {
         self.set_aside_bytes > 0
             || self.bundles.front().is_some_and(|bundle| bundle.by_datagram)
-            || self.is_from_another && self.taken_over.is_some()
+            || self.is_from_another && self.taken_over.oldest() <= self.mixed_until
             || self.admission.oldest() < self.mixed_until
     }
 
@@ -98,8 +98,7 @@ impl Link {
 
     /// The packet that it has just stored may be older than those before it.
     pub(super) fn note_taken_over(&mut self, accepted_at: Time) {
-        let oldest = self.taken_over.map_or(accepted_at, |(_, oldest)| oldest.min(accepted_at));
-        self.taken_over = Some((self.origin(self.bundles.len()).bundle, oldest));
+        self.taken_over.push(self.origin(self.bundles.len()).bundle, accepted_at);
         self.is_from_another = true;
     }
 
@@ -143,7 +142,7 @@ impl Link {
     pub(super) fn trim(&mut self) {
         self.gathers_until = Time::ZERO;
         while self.bundles.pop_front_if(|bundle| bundle.pending == 0).is_some() {
-            self.taken_over.take_if(|&mut (last, _)| last == self.first.bundle);
+            self.taken_over.pop(|last| last == self.first.bundle);
             self.first = self.origin(1);
             self.sent = self.sent.saturating_sub(1);
         }

@@ -317,9 +317,8 @@ impl Link {
             (open.count, open.pending) = (0, 0);
             // The ring now counts what that bundle had taken over, and no acknowledgement will ever name the bundle.
             let number = self.first.bundle.wrapping_add(self.bundles.len() as u32);
-            if let Some((_, oldest)) = self.taken_over.take_if(|&mut (last, _)| last == number) {
-                self.taken_over = (!self.bundles.is_empty()).then_some((number.wrapping_sub(1), oldest));
-            }
+            let before = (!self.bundles.is_empty()).then_some(number.wrapping_sub(1));
+            self.taken_over.retract(|last| last == number, before);
         }
         true
     }
@@ -343,9 +342,8 @@ impl Link {
             self.queued_packets += bundle.pending.count_ones();
             self.bundles.insert(self.sent, bundle);
         }
-        self.is_from_another &= self.taken_over.is_some();
-        let oldest = self.taken_over.map_or(oldest, |(_, other)| other.min(oldest));
-        self.taken_over = Some((self.origin(self.bundles.len() - 1).bundle, oldest));
+        self.is_from_another &= !self.taken_over.is_empty();
+        self.taken_over.insert(self.origin(self.bundles.len() - 1).bundle, oldest);
     }
 }
 
