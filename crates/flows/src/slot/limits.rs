@@ -131,18 +131,23 @@ impl Slot {
 
     /// Works out, for a few of the VIPs that are near their limits, how many more flows a worker with these `slots` may open.
     /// Default shares are of its `room`, and with None there are none.
+    ///
+    /// A worker with fewer slots than the `average` has that much less room for them. Otherwise a flood would fill the room
+    /// of both ends of a drain again after every move, until the last slots no longer fitted.
     pub fn count_vips<'a>(
         slots: impl Iterator<Item = &'a Self> + Clone,
         room: Option<u64>,
+        average: u32,
         cx: &mut Context,
     ) {
         let Context { policy, vip_counts: counts, now, .. } = cx;
         counts.answers.retain(|_, bucket| !bucket.is_full(*now));
         let state = &mut counts.room;
-        state.per_slot = room.and_then(|room| room.checked_div(slots.clone().count() as u64));
+        let among = average.max(slots.clone().count() as u32);
+        state.per_slot = room.and_then(|room| room.checked_div(among.into()));
         for _ in 0..state.turns.len().min(COUNTED_TOGETHER) {
             let Some(vip) = state.turns.pop_front() else { break };
-            match Self::room_left_to(vip, slots.clone(), room, state, policy) {
+            match Self::room_left_to(vip, slots.clone(), (room, among), state, policy) {
                 None => _ = state.left.remove(&vip),
                 left => {
                     state.left.insert(vip, left);
@@ -156,21 +161,31 @@ impl Slot {
     fn room_left_to<'a>(
         vip: VipId,
         slots: impl Iterator<Item = &'a Self>,
-        room: Option<u64>,
+        (room, among): (Option<u64>, u32),
         state: &VipRoom,
         policy: &Policy,
     ) -> Option<u64> {
         let kind = Kind::new(vip.protocol.each()[0], Way::ToVip);
         let service = policy.vips.get(vip.address, kind);
         let service = service.filter(|it| it.max_flows.is_none() && counted_as(it, kind) == vip)?;
-        let (mut all_held, mut used, mut is_any_near) = (0, 0, false);
+        let home = policy.home_of(service.network);
+        let (mut all_held, mut used, mut here, mut at_home, mut is_any_near) = (0, 0, 0, 0, false);
         for slot in slots {
             let (held, part) = (slot.held_by(vip, policy), slot.part_of(service, state, policy)?);
-            (all_held, used) = (all_held + held, used + u64::from(slot.live_flows()));
+            (all_held, used, here) = (all_held + held, used + u64::from(slot.live_flows()), here + 1);
+            at_home += u64::from(home.is_none_or(|it| it.index_of(slot.id, policy.slots()).is_some()));
             is_any_near |= is_near(held, part);
         }
         // It has half of what is free once it has a third of what the others leave.
-        let most = ((all_held + room?.saturating_sub(used)) / 3).max(least_share(room?)).max(LEAST_SHARE);
+        let (room, among) = (room?, u64::from(among));
+        let of_others = (used.saturating_sub(all_held) * among).checked_div(here)?;
+        let mut most = (room.saturating_sub(of_others) / 3).max(least_share(room));
+        if among > here {
+            // A folded tenant's VIP has all its flows in a few slots.
+            let spread = home.map_or(1, |it| policy.slots() / it.count(policy.slots()));
+            most = most.min(most * at_home * u64::from(spread) / among);
+        }
+        let most = most.max(LEAST_SHARE);
         is_any_near.then(|| most.saturating_sub(all_held))
     }
 

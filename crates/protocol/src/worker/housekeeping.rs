@@ -11,6 +11,7 @@ use ferry_wire::message::News;
 use ferry_wire::{SlotId, Time};
 
 use super::tenants::TenantCensus;
+use super::vips::AverageSlots;
 use super::{Counts, Life, State, Worker};
 use crate::timing::LOAD_WINDOW;
 use crate::{Outbox, SHRINK_EVERY};
@@ -25,6 +26,7 @@ const FREE_AGAIN: Duration = Duration::from_millis(1);
 
 #[derive(Default)]
 pub struct Housekeeping {
+    average_slots: AverageSlots,
     pub tenants: TenantCensus,
     not_before: Time,
     tick_at: Time,
@@ -103,7 +105,8 @@ impl Life<'_> {
                 cx,
                 slots.count().div_ceil(TICKS_PER_LAP),
             );
-            Slot::count_vips(slots.tables(), has_default_shares.then_some(slots.max_flows), cx);
+            let average = housekeeping.average_slots.of(now, self.membership.table());
+            Slot::count_vips(slots.tables(), has_default_shares.then_some(slots.max_flows), average, cx);
             // Only the watermark can end it, and by now no switch waits for the ack of an earlier packet.
             if slots.take_quarantine_end(Time::ZERO + (now - Time::ZERO).saturating_sub(timing.ack_delay * 2))
             {

@@ -4,6 +4,7 @@
 //! one of this worker's slots, so the switches steer the answers here. If that slot moves meanwhile, the answers go to its
 //! new owner, which resets them. Both workers tell the leader, which counts the check as failed only if neither had an answer.
 
+mod average;
 mod state;
 
 use std::time::Duration;
@@ -12,6 +13,7 @@ use ferry_wire::config::{CheckOrder, CheckResult, FormerPort, VipNews};
 use ferry_wire::message::News;
 use ferry_wire::{Network, Time};
 
+pub use self::average::AverageSlots;
 pub use self::state::VipWatch;
 use self::state::{Check, Ends};
 use super::health_check::Connection;

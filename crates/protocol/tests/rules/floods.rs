@@ -265,6 +265,15 @@ fn a_flood_of_udp_leaves_room_to_drain_one_instance_of_two() {
     assert!(flows <= u64::from(MAX_FLOWS) / 2, "the flood holds {flows} flows");
 }
 
+/// If it did at both ends of a drain, the last slots would not fit. Here two workers have four slots, and this one has one of them.
+#[test]
+fn a_flood_does_not_fill_a_workers_room_again_as_its_slots_leave() {
+    let mut bench = Bench::new(MAX_FLOWS);
+    bench.hand(B, Epoch(10), &SLOTS[1..]);
+    bench.flood(Side::Outside, 6000, 6, |n| build(far(n), VIP, Transport::Udp));
+    assert_eq!(bench.flows(), u64::from(MAX_FLOWS) / 3 / 2);
+}
+
 #[test]
 fn so_does_any_flood_at_a_vip_that_has_a_limit_or_takes_no_udp() {
     for (keys, held) in [("max_flows = 8000", 7800..=8100), ("protocol = 'tcp'", 0..=0)] {
