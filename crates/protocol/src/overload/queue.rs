@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use ferry_flows::prefetch;
 use ferry_wire::datagram::ENTRY_BYTES;
 use ferry_wire::{Network, SlotId, Time};
 
@@ -13,9 +14,9 @@ use super::senders::{Rank, Senders};
 use crate::spares::Spares;
 
 const BLOCK_BYTES: usize = 32 << 10;
-/// When it arrived, how many milliseconds later it was read, its slot, its sender, its side, its length,
-/// and whether it has left an overload.
-const HEADER_BYTES: usize = 8 + 2 + 4 + 8 + 4 + 2 + 1;
+const READ_AHEAD_BYTES: usize = 512;
+/// When it arrived, how many milliseconds later it was read, its slot, its length, and whether it has left an overload.
+const HEADER_BYTES: usize = 8 + 2 + 4 + 2 + 1;
 /// The senders are counted again once this part of the queue has come or gone, so that an eighth of it is new. With older
 /// counts, a sender that has stopped would be shed in place of one that has begun.
 const RECOUNT_DIVISOR: u32 = 4;
@@ -41,7 +42,8 @@ pub struct Queue {
     start: usize,
     spares: Spares,
     bytes: usize,
-    packets: u32,
+    /// The sender and the side of each packet. They lie apart, since a walk through a flood's blocks would stall the switch for milliseconds.
+    from: VecDeque<(Sender, Network)>,
     senders: Senders,
     /// After so many more packets have come or gone, the senders must be counted again.
     changes_left: u32,
@@ -49,19 +51,15 @@ pub struct Queue {
 
 impl Queue {
     pub fn packets(&self) -> u32 {
-        self.packets
+        self.from.len() as u32
     }
 
     /// How the oldest packet compares with the others.
     pub fn rank_of_front(&mut self) -> Option<Rank> {
-        let (sender, network) = self.front().map(|it| (it.sender, it.side))?;
+        let &(sender, network) = self.from.front()?;
         if self.changes_left == 0 {
-            let blocks = self.blocks.iter().zip([self.start].into_iter().chain(std::iter::repeat(0)));
-            let all = blocks.flat_map(|(block, start)| {
-                std::iter::successors(read(&block[start..]), |&(_, rest)| read(rest))
-            });
-            self.senders.count(self.packets, all.map(|(it, _)| (it.sender, it.side)));
-            self.changes_left = self.packets.div_ceil(RECOUNT_DIVISOR);
+            self.senders.count(self.packets(), self.from.iter().copied());
+            self.changes_left = self.packets().div_ceil(RECOUNT_DIVISOR);
         }
         Some(self.senders.rank(sender, network))
     }
@@ -85,29 +83,44 @@ impl Queue {
         header[..8].copy_from_slice(&it.arrived_at.as_nanos().to_le_bytes());
         header[8..10].copy_from_slice(&unread_ms.to_le_bytes());
         header[10..14].copy_from_slice(&it.slot.0.to_le_bytes());
-        header[14..18].copy_from_slice(&it.sender.source.to_le_bytes());
-        header[18..22].copy_from_slice(&it.sender.target.to_le_bytes());
-        header[22..26].copy_from_slice(&it.side.0.to_le_bytes());
-        header[26..28].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
-        header[28] = it.has_left_overload.into();
+        header[14..16].copy_from_slice(&(it.packet.len() as u16).to_le_bytes());
+        header[16] = it.has_left_overload.into();
         block.extend_from_slice(&header);
         block.extend_from_slice(it.packet);
-        (self.packets, self.changes_left) = (self.packets + 1, self.changes_left.saturating_sub(1));
+        self.from.push_back((it.sender, it.side));
+        self.changes_left = self.changes_left.saturating_sub(1);
         self.bytes += ENTRY_BYTES + it.packet.len();
     }
 
     /// The oldest.
     #[inline]
     pub fn front(&self) -> Option<Waiting<'_>> {
-        Some(read(&self.blocks.front()?[self.start..])?.0)
+        let &(sender, side) = self.from.front()?;
+        let (header, rest) = self.blocks.front()?[self.start..].split_first_chunk::<HEADER_BYTES>()?;
+        let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
+        Some(Waiting {
+            arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
+            unread_for: Duration::from_millis(short(8).into()),
+            has_left_overload: header[16] != 0,
+            slot: SlotId(u32::from_le_bytes(*header[10..].first_chunk()?)),
+            sender,
+            side,
+            packet: &rest[..short(14).into()],
+        })
     }
 
     /// Forgets the oldest.
     pub fn pop(&mut self) {
         let Some(length) = self.front().map(|it| it.packet.len()) else { return };
-        (self.packets, self.changes_left) = (self.packets - 1, self.changes_left.saturating_sub(1));
+        self.from.pop_front();
+        self.changes_left = self.changes_left.saturating_sub(1);
         self.bytes -= ENTRY_BYTES + length;
         self.start += HEADER_BYTES + length;
+        // Each length leads to the next packet, and a long queue has left the cache.
+        self.blocks
+            .front()
+            .into_iter()
+            .for_each(|block| prefetch::item(block, self.start + READ_AHEAD_BYTES));
         if let Some(block) = self.blocks.pop_front_if(|block| block.len() == self.start) {
             self.spares.put(block);
             self.start = 0;
@@ -127,12 +140,19 @@ impl Queue {
 
     /// Adds another queue's packets, each at its place in the order of arrival.
     pub fn merge(&mut self, other: Self) {
-        let mut both = [std::mem::take(self), other];
+        if other.from.is_empty() {
+            return;
+        }
+        Self::interleave([std::mem::take(self), other], |it| self.push(it));
+    }
+
+    /// Shows the packets of both in order of arrival.
+    pub fn interleave(mut both: [Self; 2], mut show: impl FnMut(Waiting)) {
         let arrival = |queue: &&mut Self| queue.front().map_or(Time::NEVER, |it| it.arrived_at);
         while let Some(older) = both.iter_mut().min_by_key(arrival)
             && let Some(it) = older.front()
         {
-            self.push(it);
+            show(it);
             older.pop();
         }
     }
@@ -140,27 +160,9 @@ impl Queue {
     /// Frees the blocks that it has not needed since the last call. Returns all the bytes freed since then.
     pub fn shrink(&mut self) -> usize {
         self.blocks.shrink_to(2 * self.blocks.len());
+        self.from.shrink_to(2 * self.from.len());
         self.spares.shrink()
     }
-}
-
-/// The first packet in this part of a block, and what follows it.
-#[inline]
-fn read(block: &[u8]) -> Option<(Waiting<'_>, &[u8])> {
-    let (header, rest) = block.split_first_chunk::<HEADER_BYTES>()?;
-    let short = |at: usize| u16::from_le_bytes([header[at], header[at + 1]]);
-    let long = |at: usize| header[at..].first_chunk().map(|&bytes| u32::from_le_bytes(bytes));
-    let (packet, rest) = rest.split_at(short(26).into());
-    let it = Waiting {
-        arrived_at: Time::from_nanos(u64::from_le_bytes(*header.first_chunk()?)),
-        unread_for: Duration::from_millis(short(8).into()),
-        has_left_overload: header[28] != 0,
-        slot: SlotId(long(10)?),
-        sender: Sender { source: long(14)?, target: long(18)? },
-        side: Network(long(22)?),
-        packet,
-    };
-    Some((it, rest))
 }
 
 #[cfg(test)]

@@ -57,6 +57,7 @@ impl Link {
             let round_trip = before(now, late) - sent_after;
             self.fitness.note_round_trip(round_trip);
             self.admission.note_round_trip(round_trip);
+            self.admission.note_way(round_trip.saturating_sub(timing.ack_delay));
             self.succession.handle_ack(sent_after, before(now, late), timing);
             self.window.handle_arrived(now, self.arrived..mark, timing);
             self.echoes.open(now, self.arrived..mark);

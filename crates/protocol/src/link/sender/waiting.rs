@@ -2,20 +2,36 @@
 
 use std::time::Duration;
 
-use ferry_wire::Time;
 use ferry_wire::datagram::{Admit, Demand, Label};
+use ferry_wire::{Network, Time};
 
 use super::Link;
 use crate::link::store::RetransmitBuffer;
 use crate::overload::admission::{Credit, Lag};
+use crate::overload::flood::Lane;
 use crate::overload::queue::{Queue, Waiting};
 use crate::timing::Timing;
 
 impl Link {
-    /// Whether a packet that has just been read may be numbered at once.
+    /// Has the packets that have just been read counted, if they may be part of a flood.
     #[inline]
-    pub fn is_open(&self, now: Time, arrived_at: Time) -> bool {
-        self.admission.waiting_bytes() == 0 && self.has_room(|| now - arrived_at)
+    pub fn watch<'a>(&mut self, packets: impl Iterator<Item = (Time, Network, &'a [u8])>, timing: &Timing) {
+        if self.admission.is_watched(self.queued_packets, timing) {
+            self.admission.count(packets);
+        }
+    }
+
+    /// Whether a packet that has just been read may be numbered at once. It may pass a flood.
+    #[inline]
+    pub fn is_open_to(&mut self, now: Time, arrived_at: Time, network: Network, packet: &[u8]) -> bool {
+        if !self.admission.is_flooded() {
+            return self.admission.waiting_bytes() == 0 && self.has_room(|| now - arrived_at);
+        }
+        let is_open = self.admission.passes_flood(network, packet) && self.has_room(|| now - arrived_at);
+        if is_open {
+            self.admission.note_numbered(now);
+        }
+        is_open
     }
 
     /// An owner that is fenced sets no limit, so that the rules for its successor find every packet numbered.
@@ -27,7 +43,12 @@ impl Link {
     /// Whether a packet waits that could be numbered now.
     #[inline]
     pub fn may_admit(&self, now: Time) -> bool {
-        self.admission.waiting_bytes() > 0 && self.has_room(|| now - self.admission.oldest())
+        self.admission.waiting_bytes() > 0 && self.lane_with_room(now).is_some()
+    }
+
+    fn lane_with_room(&self, now: Time) -> Option<Lane> {
+        let (lane, has_room) = self.admission.next_lane(now, self.queued_packets)?;
+        (has_room || self.address.is_none()).then_some(lane)
     }
 
     /// Takes the window that comes with an acknowledgement.
@@ -61,32 +82,41 @@ impl Link {
         self.admission.expire_held(now);
         self.admission.measure(now);
         loop {
-            let is_spared = self.admission.shed(now, store_used, &mut shed);
-            let has_room = self.may_admit(now);
-            if !has_room && !is_spared {
-                return;
-            }
-            self.admit_oldest(has_room, &mut number, timing);
+            let spared = self.admission.shed(now, store_used, &mut shed);
+            let with_room = self.lane_with_room(now);
+            let Some(lane) = with_room.or(spared) else { return };
+            self.admit_oldest(lane, with_room.is_some(), &mut number, timing);
+            self.admission.note_numbered(now);
         }
     }
 
     /// Numbers all that wait, whatever the window.
     pub fn admit_all(&mut self, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
+        self.admission.end_flood();
         while self.admission.waiting_bytes() > 0 {
-            self.admit_oldest(true, &mut number, timing);
+            self.admit_oldest(Lane::Ordinary, true, &mut number, timing);
         }
     }
 
-    fn admit_oldest(&mut self, has_room: bool, number: impl FnOnce(&Waiting) -> Label, timing: &Timing) {
+    fn admit_oldest(
+        &mut self,
+        lane: Lane,
+        has_room: bool,
+        number: impl FnOnce(&Waiting) -> Label,
+        timing: &Timing,
+    ) {
         let mut backlog = self.admission.lend();
         backlog.spared = if has_room { 0 } else { backlog.spared + 1 };
-        if let Some(it) = backlog.queue.front() {
+        let overtaken_until = backlog.lanes.overtaken_until();
+        if let Some(it) = backlog.lanes.queue(lane).front() {
             self.push(it.arrived_at, number(&it), it.packet, timing);
             if it.arrived_at < self.mixed_until {
                 self.note_taken_over(it.arrived_at);
+            } else if it.arrived_at < overtaken_until {
+                self.taken_over.push(self.origin(self.bundles.len()).bundle, it.arrived_at);
             }
         }
-        self.admission.pop(backlog);
+        self.admission.pop(backlog, lane);
     }
 
     /// Some slots have come from another link. Their packets that had no number yet go on waiting here.

@@ -61,6 +61,7 @@ impl Link {
         self.is_all_in_ring(now)
             && self.stored_bytes + bytes <= store.limit(self.stored_bytes)
             && self.admission.has_room(self.queued_packets + packets - 1, || std::time::Duration::MAX)
+            && !self.admission.is_flooded()
             && self.ring.as_ref().is_some_and(|ring| {
                 let is_heard = ring.writer.is_empty() || now < ring.progress_at + LONG_STALL;
                 is_heard && ring.writer.has_room(packets, bytes)
