@@ -17,7 +17,7 @@ impl Link {
     /// Sends what is due, and returns when more may be.
     #[inline]
     pub fn poll(&mut self, turn: &mut Turn) -> Time {
-        if turn.now < self.gathers_until && self.admission.waiting_bytes() == 0 {
+        if turn.now < self.gathers_until && !self.has_waiting() {
             return self.gathers_until;
         }
         self.gathers_until = Time::ZERO;
@@ -25,7 +25,7 @@ impl Link {
         debug_assert!(self.arrived <= self.mark);
         debug_assert!(self.sent <= self.bundles.len() && self.set_aside_bytes <= self.stored_bytes);
         // A ring's receipts may have made room.
-        if self.may_admit(turn.now) { turn.now } else { wake }
+        if self.may_admit(turn.now) || self.side.is_some() && self.has_spare_room() { turn.now } else { wake }
     }
 
     #[inline]

@@ -84,7 +84,7 @@ impl Link {
         loop {
             let spared = self.admission.shed(now, store_used, &mut shed);
             let with_room = self.lane_with_room(now);
-            let Some(lane) = with_room.or(spared) else { return };
+            let Some(lane) = with_room.or(spared) else { return self.feed_side_queue(now, number, timing) };
             self.admit_oldest(lane, with_room.is_some(), &mut number, timing);
             self.admission.note_numbered(now);
         }
@@ -92,6 +92,7 @@ impl Link {
 
     /// Numbers all that wait, whatever the window.
     pub fn admit_all(&mut self, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
+        self.merge_side_queue(self.mixed_until, timing);
         self.admission.end_flood();
         while self.admission.waiting_bytes() > 0 {
             self.admit_oldest(Lane::Ordinary, true, &mut number, timing);
@@ -130,6 +131,7 @@ impl Link {
     pub(super) fn demand(&self, now: Time) -> Demand {
         // What a move has set aside does not wait for this worker.
         let oldest = self.stored().find(|it| !it.set_aside).map_or(Time::NEVER, |it| it.accepted_at);
-        self.admission.demand(now, self.queued_packets, oldest.min(self.oldest_unread_in_ring()))
+        let oldest = oldest.min(self.oldest_unread_in_ring());
+        self.with_side_queue(self.admission.demand(now, self.queued_packets, oldest))
     }
 }
