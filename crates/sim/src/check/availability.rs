@@ -30,6 +30,10 @@ struct Reach {
 }
 
 impl Availability {
+    pub(super) fn has_lease(&self, now: Time, worker: Owner) -> bool {
+        self.workers.get(&worker).is_some_and(|reach| now < reach.leased_until)
+    }
+
     fn review(&mut self, now: Time, worker: Owner, lease: Duration) -> Option<&mut Reach> {
         let reach = self.workers.get_mut(&worker)?;
         reach.was_left_behind |=
