@@ -76,7 +76,7 @@ impl Link {
         now: Time,
         (store, timing): (&RetransmitBuffer, &Timing),
         mut number: impl FnMut(&Waiting) -> Label,
-        mut shed: impl FnMut(&[u8], &'static str),
+        mut shed: impl FnMut(&Waiting, &'static str),
     ) {
         let store_used = self.stored_bytes() as f32 / store.limit(self.stored_bytes()).max(1) as f32;
         self.admission.expire_held(now);
