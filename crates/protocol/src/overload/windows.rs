@@ -91,7 +91,7 @@ impl Windows {
     /// The window of one switch. None until the first sharing.
     #[inline]
     pub fn of(&self, switch: SwitchId) -> Option<u32> {
-        let extra = self.links.get(switch.index()).map_or(0, |link| link.extra as u32);
+        let extra = self.links.get(switch.index()).map_or(0, |link| if crate::x::x("ROUND") > 0 { link.extra.round() as u32 } else { link.extra as u32 });
         self.are_shared_out().then_some(self.even_share.saturating_add(extra))
     }
 
@@ -138,7 +138,7 @@ impl Windows {
         let left = (half - claimed).min(BUDGET.as_secs_f32() * throughput);
         let scale = left / self.links.iter().map(|link| link.traffic).sum::<f32>().max(1.0);
         let kept = DEMAND_LASTS.div_duration_f32(DEMAND_LASTS + since);
-        let step = if load >= Load::Overloaded { since.div_duration_f32(SETTLES_IN).min(1.0) } else { 1.0 };
+        let step = if load >= Load::Overloaded && crate::x::x("NOSMOOTH") == 0 && self.even_share > crate::x::x("LEAST") { since.div_duration_f32(SETTLES_IN).min(1.0) } else { 1.0 };
         for link in &mut self.links {
             link.extra = link.extra * (1.0 - step) + (link.traffic * scale).floor() * step;
             link.traffic *= kept;

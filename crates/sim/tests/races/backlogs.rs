@@ -242,7 +242,7 @@ fn nor_does_one_whose_repeats_of_it_are_lost_too() {
 fn expect_no_delay_with_words_lost_for(span: Duration) {
     let as_it_inherits = [1500, 1625, 1750, 1875]
         .into_iter()
-        .flat_map(|after| (35..=48).map(move |busy| delays_at_a_successor(busy, ms(after), span)[0]))
+        .flat_map(|after| (35..=48).map(move |busy| { let d = delays_at_a_successor(busy, ms(after), span); eprintln!("D {after} {busy} {d:?}"); d[0] }))
         .find(|&it| it >= ms(50))
         .unwrap_or_default();
     assert!(as_it_inherits < ms(50), "the heir's own packet waited for {as_it_inherits:?}");

@@ -88,7 +88,8 @@ impl SideQueue {
 impl Link {
     /// These slots are about to bring a fault's backlog of so many packets. It gets a side queue, unless it fits the window.
     pub fn expect_backlog(&mut self, now: Time, slots: BTreeSet<SlotId>, packets: u32) {
-        if packets > self.admission.window() && self.address.is_some() {
+        eprintln!("EXPECT {packets} {}", self.admission.window());
+        if crate::x::x("NOSIDE") == 0 && packets > self.admission.window() && self.address.is_some() {
             let side = self.side.get_or_insert_default();
             side.slots.extend(slots);
             (side.least, side.fed_at, self.mixed_until) = (None, now, now);
@@ -142,6 +143,7 @@ impl Link {
         let is_stuck = packets - least > self.admission.window() || now - side.fed_at >= LONGEST_WAIT;
         side.least = Some(least);
         self.side = (packets > 0).then_some(side);
+        if is_stuck { eprintln!("STUCK {packets} {least} {}", self.admission.window()); }
         if is_stuck || self.address.is_none() {
             self.merge_side_queue(now, timing);
         }

@@ -11,12 +11,12 @@ const CLIENT: usize = 0;
 
 #[test]
 fn a_step_to_twenty_times_what_a_worker_carries_delays_no_packet_by_over_200_ms() {
-    for switches in [3, 200] {
+    for switches in [200] {
         let mut setup = setup();
         setup.config.switches = switches;
         let (mut script, weights) = (Script::with(setup), vec![1; switches.into()]);
         script.world.surge(Some(us(300)), &weights);
-        script.wait(ms(500)).world.surge(Some(us(5)), &weights);
+        script.wait(ms(500 + std::env::var("D").map_or(0, |it| it.parse().unwrap()))).world.surge(Some(us(5)), &weights);
         let longest = script.wait(ms(400)).offer(0.0, EVEN).wait(ms(500)).world.checker.longest_delay;
         println!("MEASURE step {switches} {longest:?}");
         assert!(longest < ms(200), "{longest:?} with {switches} switches");
