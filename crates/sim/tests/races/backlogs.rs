@@ -194,16 +194,21 @@ fn delays_at_a_successor(
     [s(1), s(2)].map(|span| {
         script.world.transcript = Transcript::new(Detail::Packets);
         let (mut read_at, mut longest) = (BTreeMap::new(), None);
+        let mut prof = BTreeMap::<u64,[u64;6]>::new();
         for (at, line) in &script.wait(span).world.transcript.lines {
             let Some(stamp) = line.split("stamp: ").nth(1).and_then(|rest| rest.split(',').next()) else {
                 continue;
             };
+            let p = prof.entry(at.as_nanos()/20_000_000*20).or_default();
+            if line.contains(" reads ") { if its_own.iter().any(|slot| line.contains(slot)) { p[line[7..8].parse::<usize>().unwrap_or(0)] += 1 } else { p[3] += 1 } }
+            if line.contains("sent Passed") { p[4] += 1; p[5] = p[5].max(read_at.get(stamp).map_or(0, |&since: &ferry_wire::Time| (*at - since).as_millis() as u64)); }
             if line.contains(" reads ") && its_own.iter().any(|slot| line.contains(slot)) {
                 read_at.insert(stamp, *at);
             } else if line.contains("sent Passed") {
                 longest = longest.max(read_at.get(stamp).map(|&since| *at - since));
             }
         }
+        if span == s(1) && std::env::var_os("T").is_some() { for p in prof { eprintln!("PROF {p:?}"); } }
         longest.expect("none of its packets passed")
     })
 }
@@ -291,4 +296,12 @@ fn a_scale_prefers_a_spare_that_is_near_the_switches() {
     script.wait(s(5)).grow().run_on(s(10));
     assert_eq!(script.serving().len(), 2);
     assert_eq!(script.serving(), [0, 2], "the far spare was filled");
+}
+
+#[test]
+fn zscan() {
+    let v = |n: &str| std::env::var(n).unwrap().split(',').map(|it| it.parse::<u64>().unwrap()).collect::<Vec<_>>();
+    std::thread::scope(|sc| for after in v("AFTER") { sc.spawn(move || {
+        eprintln!("SCAN {after} {:?}", v("BUSY").into_iter().map(|busy| delays_at_a_successor(busy, ms(after), ms(17))[0].as_millis()).collect::<Vec<_>>());
+    });});
 }

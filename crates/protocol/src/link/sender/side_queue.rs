@@ -20,6 +20,9 @@ use crate::timing::{STALL, Timing};
 /// Spare room is what the link has below this part of its window, so its own packets wait behind 15 ms of the backlog at the worker.
 const WINDOW_DIVISOR: u32 = 2;
 
+static DIV: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("DIV").map_or(WINDOW_DIVISOR, |it| it.parse().unwrap()));
+static LEN: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("LEN").map_or(0, |it| it.parse().unwrap()));
+static THR: std::sync::LazyLock<u32> = std::sync::LazyLock::new(|| std::env::var("THR").map_or(1, |it| it.parse().unwrap()));
 #[derive(Default)]
 pub struct SideQueue {
     slots: BTreeSet<SlotId>,
@@ -29,6 +32,7 @@ pub struct SideQueue {
     waiting: Queue,
     /// How many may go without waiting for spare room.
     due: u32,
+ said: Time,
     /// When slots last joined it.
     joined_at: Time,
 }
@@ -98,8 +102,9 @@ impl Link {
     /// the window, or the link's own packets are a backlog or a flood too.
     pub fn expect_backlog(&mut self, now: Time, packets: &[(SlotId, Time)]) {
         let is_prompt = now - self.oldest_accepted() < STALL && !self.admission.is_flooded();
-        let is_needed = self.side.is_some() || is_prompt && packets.len() > self.admission.window() as usize;
-        if is_needed && self.address.is_some() {
+        let is_needed = self.side.is_some() || is_prompt && packets.len() > (self.admission.window() / *THR) as usize;
+        if std::env::var_os("T").is_some() { eprintln!("SIZE {:?}", Self::zz()); eprintln!("EXPECT {} {is_needed} {is_prompt} {} win {}", self.first.switch, packets.len(), self.admission.window()); }
+        if std::env::var_os("NOSIDE").is_none() && is_needed && self.address.is_some() {
             let side = self.side.get_or_insert_default();
             side.slots.extend(packets.iter().map(|&(slot, _)| slot));
             side.joined_at = now;
@@ -120,6 +125,10 @@ impl Link {
         self.admission.waiting_bytes() > 0 || self.side.is_some()
     }
 
+    pub fn has_side_queue(&self) -> bool {
+ self.side.is_some()
+ }
+
     /// Those that have no number yet.
     pub fn waiting_packets(&self) -> u32 {
         self.admission.waiting_packets() + self.side.as_ref().map_or(0, |side| side.waiting.packets())
@@ -128,7 +137,7 @@ impl Link {
     /// Whether the next packet of this side queue may go.
     pub(super) fn has_room_for(&self, side: &SideQueue) -> bool {
         self.admission.waiting_bytes() == 0
-            && (self.queued_packets < self.admission.window().div_ceil(WINDOW_DIVISOR)
+            && (self.queued_packets < self.admission.window().div_ceil(*DIV)
                 || side.due > 0 && self.admission.has_room(self.queued_packets, || Duration::MAX))
     }
 
@@ -151,7 +160,8 @@ impl Link {
                 side.waiting.pop();
             }
         }
-        let is_overdue = self.admission.is_overdue(side.oldest());
+        let is_overdue = self.admission.is_overdue(side.oldest() + Duration::from_millis(*LEN));
+ if std::env::var_os("T").is_some() && (is_overdue || side.packets() == 0 || now - side.said > Duration::from_millis(20)) { side.said = now; eprintln!("SIDE {} {is_overdue} since {:?} age {:?} n {} num {} due {} win {} q {} own {} behind {} ring {}", self.first.switch, now - side.joined_at, now - side.oldest(), side.packets(), side.numbered.len(), side.due, self.admission.window(), self.queued_packets, self.admission.waiting_packets(), self.admission.is_behind(), self.has_ring()); }
         self.side = (side.packets() > 0).then_some(side);
         if is_overdue {
             self.merge_side_queue(now, timing);
@@ -171,6 +181,6 @@ impl Link {
     #[inline]
     pub(super) fn with_side_queue(&self, demand: Demand) -> Demand {
         let Some(side) = &self.side else { return demand };
-        Demand { packets: demand.packets + side.packets(), is_waiting: true, ..demand }
+        Demand { packets: demand.packets + side.packets(), is_waiting: true, late_ms: demand.age_ms.min(i16::MAX as u16) as i16, ..demand }
     }
 }
