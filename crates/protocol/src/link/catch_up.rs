@@ -7,6 +7,7 @@
 //! rings while it stood still. The backlog is spread evenly over a twelfth of the time that was lost. But a long
 //! interruption says little about its backlog, since the buffers may have filled early on. So the even spread lasts
 //! [`LONGEST_SPREAD`] at most, and a longer backlog goes by the times at which its packets arrived.
+//! Those times repeat if the backlogs of several links have been joined. So it also keeps up with an even spread over the whole twelfth.
 
 use std::time::Duration;
 
@@ -31,11 +32,21 @@ pub struct CatchUp {
     spread_until: Time,
     /// By when a backlog that is too long for that should have left.
     long_until: Time,
-    /// When the last bundle to be sent of such a backlog had arrived.
-    last_arrival: Time,
+    long: Option<Box<Long>>,
     surging_until: Time,
     /// When the next bundle may go.
     pub next_at: Time,
+}
+
+/// The two paces of a long backlog, of which it keeps to the one that is ahead.
+struct Long {
+    /// When the last bundle to be sent had arrived, and when the next is due by that.
+    last_arrival: Time,
+    by_arrival: Time,
+    /// The most that the link has stored, the time for all that, and when the next bundle is due by those.
+    most_bytes: usize,
+    takes: Duration,
+    by_bytes: Time,
 }
 
 impl CatchUp {
@@ -49,7 +60,10 @@ impl CatchUp {
             self.surging_until = self.spread_until;
         }
         if takes > LONGEST_SPREAD {
-            (self.long_until, self.last_arrival) = (now + LONGEST_SPREAD, Time::NEVER);
+            self.long_until = now + LONGEST_SPREAD;
+            let long =
+                Long { last_arrival: Time::NEVER, by_arrival: now, most_bytes: 0, takes, by_bytes: now };
+            self.long = Some(Box::new(long));
         }
     }
 
@@ -73,26 +87,40 @@ impl CatchUp {
     pub fn spend(&mut self, now: Time, packets: u32, share: f64) {
         if now < self.spread_until {
             let gap = (self.spread_until - now).mul_f64(share);
-            self.next_at = self.spread_until.min(self.after(now, gap, packets));
+            self.next_at = self.spread_until.min(after(self.next_at, now, gap, packets));
         }
     }
 
-    /// The same for a bundle that `arrived_at` a known time. A long backlog is paced for as long as its bundles are old.
-    pub fn spend_bundle(&mut self, now: Time, packets: u32, share: f64, arrived_at: Time) {
-        let mut by_arrival = Time::ZERO;
-        if now < self.long_until && now - arrived_at >= STALL {
-            let apart = arrived_at - std::mem::replace(&mut self.last_arrival, arrived_at);
-            by_arrival = self.after(now, apart / SPEED_UP, packets);
-            self.long_until = by_arrival + STALL + (now - arrived_at) / SPEED_UP;
+    /// The same for a bundle that had so many `bytes` of those `stored`, and `arrived_at` a known time.
+    /// A long backlog is paced for as long as its bundles are old.
+    pub fn spend_bundle(
+        &mut self,
+        now: Time,
+        packets: u32,
+        (bytes, stored): (usize, usize),
+        arrived_at: Time,
+    ) {
+        let mut due = Time::ZERO;
+        if now < self.long_until
+            && now - arrived_at >= STALL
+            && let Some(long) = &mut self.long
+        {
+            let apart = arrived_at - std::mem::replace(&mut long.last_arrival, arrived_at);
+            long.by_arrival = after(long.by_arrival.max(self.next_at), now, apart / SPEED_UP, packets);
+            long.most_bytes = long.most_bytes.max(stored);
+            let gap = long.takes.mul_f64(bytes as f64 / long.most_bytes as f64);
+            long.by_bytes = after(long.by_bytes.max(self.next_at), now, gap, packets);
+            due = long.by_arrival.min(long.by_bytes);
+            self.long_until = due + STALL + (now - arrived_at) / SPEED_UP;
         }
-        self.spend(now, packets, share);
-        self.next_at = self.next_at.max(by_arrival);
+        self.spend(now, packets, bytes as f64 / stored as f64);
+        self.next_at = self.next_at.max(due);
     }
+}
 
-    fn after(&self, now: Time, gap: Duration, packets: u32) -> Time {
-        let due = if now - self.next_at > SLACK { now } else { self.next_at };
-        due + gap.min(WIDEST_GAP * packets)
-    }
+/// When the next may go, if these packets were `due` then and are to be followed by this `gap`.
+fn after(due: Time, now: Time, gap: Duration, packets: u32) -> Time {
+    (if now - due > SLACK { now } else { due }) + gap.min(WIDEST_GAP * packets)
 }
 
 #[cfg(test)]
@@ -100,9 +128,7 @@ mod tests {
     use super::*;
 
     /// Four links' backlogs of the same 24 s follow each other, as a switch appends them when their slots move to one worker.
-    // Known issue: journal/bugs/merged-backlogs.md
     #[test]
-    #[should_panic(expected = "the backlog took")]
     fn merged_backlogs_leave_in_a_twelfth_of_their_length() {
         let (mut catch_up, cut) = (CatchUp::default(), Duration::from_secs(24));
         let healed_at = Time::ZERO + cut;
@@ -112,11 +138,12 @@ mod tests {
             catch_up.spend_bundle(
                 catch_up.next_at.max(healed_at),
                 1,
-                1.0 / (96_000 - bundle) as f64,
+                (1, 96_000 - bundle as usize),
                 arrived_at,
             );
         }
         let took = catch_up.next_at - healed_at;
         assert!(took < cut / 10, "the backlog took {took:?}");
+        assert!(took > cut / 13, "the backlog left in {took:?}");
     }
 }

@@ -130,6 +130,27 @@ fn a_backlog_of_twenty_seconds_leaves_no_faster_than_one_of_four() {
     );
 }
 
+/// A switch keeps 500 packets a second for four workers, through a cut of 24 s. Near its end the tier shrinks to one.
+#[test]
+fn the_backlogs_of_links_that_a_scale_has_joined_leave_in_about_a_twelfth_of_their_length() {
+    let mut script = Script::with(Setup { threads: vec![1; 4], ..Setup::plain(16) });
+    script.begin(Goal::Scale(4)).wait(s(2)).world.talking = false;
+    script.world.surge(Some(ms(2)), &[1, 0, 0]);
+    let workers = Vec::from_iter((0..16).flat_map(|slot| script.servers(slot)));
+    script.now(&[switch(0)], cut(&workers), s(24)).wait(s(22)).begin(Goal::Scale(1)).wait(s(2));
+    script.world.surge(None, &[]);
+    assert_eq!(script.serving().len(), 1);
+    let left = script.servers(0)[0];
+    let before = script.counter(left, "packets_total");
+    assert!((0..1000).any(|_| script.wait(ms(1)).counter(left, "packets_total") > before));
+    let [early, in_time, all] =
+        [s(1), ms(1400), s(8)].map(|span| script.wait(span).counter(left, "packets_total") - before);
+    assert!(all >= 12_000, "{all}");
+    assert!(early < all * 2 / 3, "{early} of {all} packets left in the first second");
+    assert_eq!(in_time, all, "the backlog took over a tenth of its length");
+    script.end();
+}
+
 // Known issue: journal/bugs/slow-backlog.md
 #[test]
 #[should_panic(expected = "a long backlog took over 400 ms")]

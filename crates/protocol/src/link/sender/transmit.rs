@@ -148,7 +148,7 @@ impl Link {
         }
         (bundle.mark, bundle.sent_at) = (self.mark, turn.now);
         bundle.first_sent_at.get_or_insert(turn.now);
-        let share = bundle.entries.len() as f64 / (self.stored_bytes + self.admission.waiting_bytes()) as f64;
+        let share = (bundle.entries.len(), self.stored_bytes + self.admission.waiting_bytes());
         self.catch_up.spend_bundle(turn.now, bundle.pending.count_ones(), share, bundle.accepted_at);
         turn.counts.bundled_packets += u64::from(bundle.pending.count_ones());
     }
