@@ -118,6 +118,11 @@ impl Queue {
         self.bytes += ENTRY_BYTES + packet.len();
     }
 
+    /// The slot and the arrival of each.
+    pub fn arrivals(&self) -> impl Iterator<Item = (SlotId, Time)> {
+        self.index.iter().map(|entry| (entry.slot, entry.arrived_at))
+    }
+
     /// The oldest.
     #[inline]
     pub fn front(&self) -> Option<Waiting<'_>> {

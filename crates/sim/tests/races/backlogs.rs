@@ -1,5 +1,7 @@
 //! What has piled up during a fault, and how it leaves afterwards.
 
+mod side_queue;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -225,9 +227,7 @@ fn delay_beside_a_moved_backlog(cut_for: Duration) -> Duration {
     delay
 }
 
-// Known issue: journal/bugs/moved-backlog.md
 #[test]
-#[should_panic(expected = "the destination's own packet waited")]
 fn a_backlog_that_moves_with_its_slots_delays_none_of_the_destinations_flows_by_over_50_ms() {
     let [without, with] = [Duration::ZERO, s(3)].map(delay_beside_a_moved_backlog);
     assert!(without < ms(25), "it cannot carry the load: {without:?}");
@@ -257,9 +257,7 @@ fn a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_
     expect_no_delay_with_words_lost_for(ms(1));
 }
 
-// Known issue: journal/bugs/heir-backlog.md
 #[test]
-#[should_panic(expected = "the heir's own packet waited")]
 fn nor_does_one_whose_repeats_of_it_are_lost_too() {
     expect_no_delay_with_words_lost_for(ms(17));
 }

@@ -17,7 +17,7 @@ impl Link {
     /// With the packets that wait for their numbers.
     #[inline]
     pub fn stored_bytes(&self) -> usize {
-        self.stored_bytes + self.admission.waiting_bytes()
+        self.stored_bytes + self.admission.waiting_bytes() + self.side.as_ref().map_or(0, |side| side.bytes())
     }
 
     /// A link whose worker holds packets may go beyond its own limit, since an abort takes time to arrive.
@@ -31,6 +31,7 @@ impl Link {
     #[cold]
     fn may_borrow(&self) -> bool {
         self.set_aside_bytes > 0
+            || self.side.as_ref().is_some_and(|side| side.has_moved_packets())
             || self.bundles.front().is_some_and(|bundle| bundle.by_datagram)
             || self.is_from_another && self.taken_over.oldest() <= self.mixed_until
             || self.admission.oldest() < self.mixed_until
@@ -86,6 +87,9 @@ impl Link {
         packet: &[u8],
         timing: &Timing,
     ) {
+        if let Some(side) = self.side_queue_of(label.slot) {
+            return side.push_numbered(accepted_at, is_unsent, label, packet);
+        }
         self.store(accepted_at, is_unsent, label, packet, timing);
         if !is_unsent {
             self.succession.expose(accepted_at);

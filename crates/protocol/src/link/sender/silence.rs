@@ -82,7 +82,7 @@ impl Link {
 
     /// How the network to its worker falls short, if it does. A switch asks this with each report.
     pub fn review_fitness(&mut self, now: Time, timing: &Timing) -> Vec<(WorkerId, LinkFault)> {
-        let has_more = self.has_unsent() || self.admission.waiting_bytes() > 0;
+        let has_more = self.has_unsent() || self.has_waiting();
         // After a stall or a cut the first answers are late. Only on a long path are they all.
         let is_far = self.fitness.take_shortest_round_trip() >= Some(timing.silence() / 2);
         if is_far || has_more && now - self.oldest_accepted() > LONGEST_BACKLOG {

@@ -29,6 +29,7 @@ impl Link {
         } else if self.stored_bytes > quarter
             || self.is_window_filling(turn.timing)
             || self.admission.wants_acks(self.queued_packets)
+            || self.side.is_some() && !self.admission.is_behind()
         {
             Strain::Filling
         } else {

@@ -17,7 +17,7 @@ impl Link {
     /// Sends what is due, and returns when more may be.
     #[inline]
     pub fn poll(&mut self, turn: &mut Turn) -> Time {
-        if turn.now < self.gathers_until && self.admission.waiting_bytes() == 0 {
+        if turn.now < self.gathers_until && !self.has_waiting() {
             return self.gathers_until;
         }
         self.gathers_until = Time::ZERO;

@@ -44,6 +44,7 @@ impl Link {
     #[inline]
     pub fn may_admit(&self, now: Time) -> bool {
         self.admission.waiting_bytes() > 0 && self.lane_with_room(now).is_some()
+            || self.side.as_ref().is_some_and(|side| self.has_room_for(side))
     }
 
     fn lane_with_room(&self, now: Time) -> Option<Lane> {
@@ -84,14 +85,15 @@ impl Link {
         loop {
             let spared = self.admission.shed(now, (store_used, self.queued_packets), &mut shed);
             let with_room = self.lane_with_room(now);
-            let Some(lane) = with_room.or(spared) else { return };
+            let Some(lane) = with_room.or(spared) else { return self.feed_side_queue(now, number, timing) };
             self.admit_oldest(lane, with_room.is_some(), &mut number, timing);
             self.admission.note_numbered(now);
         }
     }
 
     /// Numbers all that wait, whatever the window.
-    pub fn admit_all(&mut self, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
+    pub fn admit_all(&mut self, now: Time, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
+        self.merge_side_queue(now, timing);
         self.admission.end_flood();
         while self.admission.waiting_bytes() > 0 {
             self.admit_oldest(Lane::Ordinary, true, &mut number, timing);
@@ -121,6 +123,9 @@ impl Link {
 
     /// Some slots have come from another link. Their packets that had no number yet go on waiting here.
     pub fn take_over_waiting(&mut self, now: Time, packets: Queue, credit: Credit) {
+        if let Some(side) = packets.front().and_then(|it| self.side_queue_of(it.slot)) {
+            return side.take_over(packets);
+        }
         self.admission.take_over(now, packets, credit);
         self.mixed_until = now;
     }
@@ -130,6 +135,7 @@ impl Link {
     pub(super) fn demand(&self, now: Time) -> Demand {
         // What a move has set aside does not wait for this worker.
         let oldest = self.stored().find(|it| !it.set_aside).map_or(Time::NEVER, |it| it.accepted_at);
-        self.admission.demand(now, self.queued_packets, oldest.min(self.oldest_unread_in_ring()))
+        let oldest = oldest.min(self.oldest_unread_in_ring());
+        self.with_side_queue(self.admission.demand(now, self.queued_packets, oldest))
     }
 }
