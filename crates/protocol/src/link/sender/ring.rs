@@ -91,7 +91,7 @@ impl Link {
     /// Whether its timers decide how fast it sends: it is spacing out datagrams, or it looks for room in a full ring or window.
     pub fn is_paced(&self, now: Time) -> bool {
         match self.ring.as_ref().filter(|ring| !ring.is_spilling) {
-            Some(ring) => ring.is_full || self.admission.waiting_bytes() > 0,
+            Some(ring) => ring.is_full || self.has_waiting(),
             None => self.next_at() > now,
         }
     }
