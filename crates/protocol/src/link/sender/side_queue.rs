@@ -3,7 +3,7 @@
 //! Later packets of those slots join it, so each slot stays in order. Each of those lets an older one go, as if it had gone
 //! itself, so the queue grows only while the window is full.
 //!
-//! Nothing is shed from it. It is merged with the link's own packets once its oldest is overdue, before any slot leaves
+//! Nothing is shed from it. It is merged with the link's own packets if it fails to shrink, before any slot leaves
 //! the link, and when the owner is fenced. So the rules for shedding, for moves and for successors never meet a side queue.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -13,12 +13,16 @@ use ferry_wire::datagram::{Demand, ENTRY_BYTES, Label};
 use ferry_wire::{SlotId, Time};
 
 use super::Link;
-use crate::overload::admission::Credit;
+use crate::overload::admission::{Credit, GRACE_RUNS_OUT};
 use crate::overload::queue::{Queue, Waiting};
 use crate::timing::{STALL, Timing};
 
-/// Spare room is what the link has below this part of its window, so its own packets wait behind 15 ms of the backlog at the worker.
-const WINDOW_DIVISOR: u32 = 2;
+/// Spare room is what the link has below this part of its window, so its own packets wait behind 8 ms of the backlog at the worker.
+const WINDOW_DIVISOR: u32 = 4;
+/// That is too little for a worker that is far away. One that still has time to spare after this long gets the whole window.
+const BUSY_WITHIN: Duration = Duration::from_millis(100);
+/// How far the queue may lag behind one that shrinks as fast as [grace runs out](GRACE_RUNS_OUT).
+const LONGEST_LAG: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct SideQueue {
@@ -29,8 +33,9 @@ pub struct SideQueue {
     waiting: Queue,
     /// How many may go without waiting for spare room.
     due: u32,
-    /// When slots last joined it.
+    /// When slots last joined it, and how old its oldest packet then was.
     joined_at: Time,
+    first_age: Duration,
 }
 
 /// A packet that another link has numbered.
@@ -64,6 +69,10 @@ impl SideQueue {
         self.oldest() <= self.joined_at
     }
 
+    fn is_lagging(&self, now: Time) -> bool {
+        now - self.oldest() + (now - self.joined_at).mul_f32(GRACE_RUNS_OUT) > self.first_age + LONGEST_LAG
+    }
+
     pub(super) fn push_numbered(&mut self, accepted_at: Time, is_unsent: bool, label: Label, packet: &[u8]) {
         for before in self.numbered.iter_mut().rev().take_while(|it| it.oldest > accepted_at) {
             before.oldest = accepted_at;
@@ -94,17 +103,17 @@ impl SideQueue {
 }
 
 impl Link {
-    /// A fault's backlog is about to come: the slot and the arrival of each packet. It gets a side queue, unless it fits
-    /// the window, or the link's own packets are a backlog or a flood too.
+    /// A fault's backlog is about to come: the slot and the arrival of each packet. It gets a side queue, unless it is no more
+    /// than an idle link has spare room for, or the link's own packets are a backlog or a flood too.
     pub fn expect_backlog(&mut self, now: Time, packets: &[(SlotId, Time)]) {
         let is_prompt = now - self.oldest_accepted() < STALL && !self.admission.is_flooded();
-        let is_needed = self.side.is_some() || is_prompt && packets.len() > self.admission.window() as usize;
+        let is_needed = self.side.is_some() || is_prompt && packets.len() > self.spare_window() as usize;
         if is_needed && self.address.is_some() {
             let side = self.side.get_or_insert_default();
             side.slots.extend(packets.iter().map(|&(slot, _)| slot));
-            side.joined_at = now;
-            let oldest = packets.iter().map(|&(_, at)| at).fold(now, Time::min);
-            self.admission.allow_for_backlog(now - oldest);
+            let oldest = packets.iter().map(|&(_, at)| at).fold(side.oldest(), Time::min);
+            (side.joined_at, side.first_age) = (now, now - oldest);
+            self.admission.allow_for_backlog(side.first_age);
         }
     }
 
@@ -125,11 +134,16 @@ impl Link {
         self.admission.waiting_packets() + self.side.as_ref().map_or(0, |side| side.waiting.packets())
     }
 
+    fn spare_window(&self) -> u32 {
+        self.admission.window().div_ceil(WINDOW_DIVISOR)
+    }
+
     /// Whether the next packet of this side queue may go.
-    pub(super) fn has_room_for(&self, side: &SideQueue) -> bool {
+    pub(super) fn has_room_for(&self, now: Time, side: &SideQueue) -> bool {
+        let is_due = side.due > 0 || !self.admission.is_behind() && now >= side.joined_at + BUSY_WITHIN;
         self.admission.waiting_bytes() == 0
-            && (self.queued_packets < self.admission.window().div_ceil(WINDOW_DIVISOR)
-                || side.due > 0 && self.admission.has_room(self.queued_packets, || Duration::MAX))
+            && (self.queued_packets < self.spare_window()
+                || is_due && self.admission.has_room(self.queued_packets, || Duration::MAX))
     }
 
     /// Stores as much of the side queue as the link has room for.
@@ -140,7 +154,7 @@ impl Link {
         timing: &Timing,
     ) {
         let Some(mut side) = self.side.take() else { return };
-        while side.packets() > 0 && self.has_room_for(&side) {
+        while side.packets() > 0 && self.has_room_for(now, &side) {
             side.due = side.due.saturating_sub(1);
             if !side.pass_numbered(now, self, timing)
                 && let Some(it) = side.waiting.front()
@@ -151,9 +165,9 @@ impl Link {
                 side.waiting.pop();
             }
         }
-        let is_overdue = self.admission.is_overdue(side.oldest());
+        let is_lagging = side.is_lagging(now);
         self.side = (side.packets() > 0).then_some(side);
-        if is_overdue {
+        if is_lagging {
             self.merge_side_queue(now, timing);
         }
     }
@@ -167,10 +181,12 @@ impl Link {
         }
     }
 
-    /// A worker shares out its time by what the links have for it. It is not told that the side queue is late.
+    /// A worker shares out its time by what the links have for it, and by how late that is. The link's grace is the
+    /// backlog's, and must not cost its own packets their turn.
     #[inline]
     pub(super) fn with_side_queue(&self, demand: Demand) -> Demand {
         let Some(side) = &self.side else { return demand };
-        Demand { packets: demand.packets + side.packets(), is_waiting: true, ..demand }
+        let late_ms = demand.age_ms.try_into().unwrap_or(i16::MAX);
+        Demand { packets: demand.packets + side.packets(), late_ms, is_waiting: true, ..demand }
     }
 }

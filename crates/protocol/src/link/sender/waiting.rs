@@ -44,7 +44,7 @@ impl Link {
     #[inline]
     pub fn may_admit(&self, now: Time) -> bool {
         self.admission.waiting_bytes() > 0 && self.lane_with_room(now).is_some()
-            || self.side.as_ref().is_some_and(|side| self.has_room_for(side))
+            || self.side.as_ref().is_some_and(|side| self.has_room_for(now, side))
     }
 
     fn lane_with_room(&self, now: Time) -> Option<Lane> {

@@ -1,7 +1,5 @@
 //! What may happen while a backlog that came with its slots waits beside a link's own packets.
 
-use std::time::Duration;
-
 use ferry_sim::fault::Harm;
 use ferry_sim::{Setup, ms, us};
 use ferry_wire::api::Goal;
@@ -15,7 +13,7 @@ fn total(script: &Script, name: &str) -> u64 {
 }
 
 /// Two workers are each 30% busy. A has been cut off for 3 s, and its slots have just gone to B, which
-/// needs over two seconds for their backlog. Also returns A's former slots.
+/// needs over half a second for their backlog. Also returns A's former slots.
 fn with_side_queues(switches: u16) -> (Script, Vec<SlotId>) {
     let mut setup = Setup { packet_cost: us(100), threads: vec![1; 3], ..Setup::plain(16) };
     setup.config.switches = switches;
@@ -24,10 +22,10 @@ fn with_side_queues(switches: u16) -> (Script, Vec<SlotId>) {
     let [moved, its_own] =
         [A, B].map(|it| Vec::from_iter((0..16).filter(|&slot| script.servers(slot) == [it]).map(SlotId)));
     script.wait(s(1)).now(&[A], cut(&SWITCHES), s(6)).wait(s(3)).begin(Goal::Drain(InstanceId(0)));
-    let delay = longest_delay(&mut script, &its_own, ms(700));
+    let delay = longest_delay(&mut script, &its_own, ms(200));
     assert!(delay < ms(50), "the destination's own packet waited for {delay:?}");
     assert_eq!(script.serving(), [1]);
-    assert!(total(&script, "waiting_packets") > 3000, "{}", total(&script, "waiting_packets"));
+    assert!(total(&script, "waiting_packets") > 1000, "{}", total(&script, "waiting_packets"));
     (script, moved)
 }
 
@@ -77,7 +75,18 @@ fn its_worker_may_die() {
 fn it_does_not_outlast_an_overload() {
     let (mut script, moved) = with_side_queues(3);
     script.world.surge(Some(us(50)), &[1, 1, 1]);
-    let delay = longest_delay(script.wait(s(5)), &moved, Duration::from_secs(1));
+    let delay = longest_delay(script.wait(s(5)), &moved, s(1));
     assert!(delay < ms(250), "a moved slot's packet waited for {delay:?}");
+    finish(script);
+}
+
+/// The destination's own packets keep over a quarter of each window in use.
+#[test]
+fn it_leaves_though_its_worker_is_far_away() {
+    let (mut script, moved) = with_side_queues(3);
+    script.world.checker.allow_any_delay();
+    script.world.nodes.iter_mut().filter(|node| B == node.id.into()).for_each(|b| b.fabric_delay = ms(10));
+    let delay = longest_delay(script.wait(s(2)), &moved, s(1));
+    assert!(delay < ms(50), "a moved slot's packet still waits for {delay:?}");
     finish(script);
 }
