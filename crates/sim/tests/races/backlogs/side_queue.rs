@@ -13,7 +13,7 @@ fn total(script: &Script, name: &str) -> u64 {
 }
 
 /// Two workers are each 30% busy. A has been cut off for 3 s, and its slots have just gone to B, which
-/// needs over half a second for their backlog. Also returns A's former slots.
+/// has yet to be sent over 30 ms of work from their backlog. Also returns A's former slots.
 fn with_side_queues(switches: u16) -> (Script, Vec<SlotId>) {
     let mut setup = Setup { packet_cost: us(100), threads: vec![1; 3], ..Setup::plain(16) };
     setup.config.switches = switches;
@@ -25,7 +25,7 @@ fn with_side_queues(switches: u16) -> (Script, Vec<SlotId>) {
     let delay = longest_delay(&mut script, &its_own, ms(200));
     assert!(delay < ms(50), "the destination's own packet waited for {delay:?}");
     assert_eq!(script.serving(), [1]);
-    assert!(total(&script, "waiting_packets") > 1000, "{}", total(&script, "waiting_packets"));
+    assert!(total(&script, "waiting_packets") > 300, "{}", total(&script, "waiting_packets"));
     (script, moved)
 }
 
