@@ -1,17 +1,8 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B14"]
-harm = "delay"
-summary = "A successor's own flows can wait 60 ms behind the dead instance's backlog."
-when = "After a failover, the successor's first message to a switch is lost three times, or is 25 ms late."
-effect = "Its own flows wait about 60 ms behind the dead instance's backlog."
-remedy = "Keep headroom."
+status = "mended"
 +++
 
 # heir-backlog: what an heir is owed delays the flows that it already had
-
-Part of it is mended. 
 
 ## How it showed
 At c11fecbb `autoscaler` failed in [five runs of ten](../runs/audit-results.md#the-suites-at-c11fecbb), on both transports. Packets with no fault on their path took 52 to 116 ms, always just as the heirs began, 2.1 to 2.3 s after a kill.
@@ -42,8 +33,7 @@ The race fell from 74 to 37 ms on UDP, and from 77 to 52 on rings. Of 50 runs at
 But [the shipped program showed no gain](#review), and with 200 switches and 64 workers the requests rose from 26,000 a second to 223,000, for as long as no heir could be named.
 
 The heir now repeats its word after 5 and 15 ms, so one lost datagram no longer matters. Pacing would not help, since the heir's own packets would wait behind the paced ones.
-To end the bug, a link must let its other slots pass what is owed, which needs a second queue.
-A side queue has been built, and is not in the tree: see [the decision](../decisions/side-queue.md). It did not end this bug.
+If all three are lost, what it is owed waits in [a side queue](../decisions/side-queue.md), which the link's other slots pass. With each worker 41 to 48% busy, the longest delay was up to 103 ms without that, and is up to 48 with it.
 
 ## Cost
 A redirect has one more field. If the word is lost, the heir's new flows wait 25 ms. The dead flows' packets of the last half second get no reset, and their next ones do.
@@ -54,12 +44,9 @@ A redirect has one more field. If the word is lost, the heir's new flows wait 25
 - `a_successor_is_given_all_that_came_after_the_table_named_it` in `crates/sim/tests/races/successors.rs`
 - `a_switch_that_has_the_table_waits_only_a_moment_for_the_successors_word` in `crates/sim/tests/races/successors.rs`
 - `a_successor_whose_first_word_is_lost_delays_none_of_its_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`
+- `nor_does_one_whose_repeats_of_it_are_lost_too` in `crates/sim/tests/races/backlogs.rs`
 
-Expected to fail: `nor_does_one_whose_repeats_of_it_are_lost_too` in `crates/sim/tests/races/backlogs.rs`.
 The seeds do not show it, since a fault [excuses every delay for a while](backlog-delays-others.md#fix). The judge of scenarios bounds a delay only during an operation, so it shows only where one runs just then.
-
-## Known issue
-If an heir's first word to the switches is lost three times, or comes 25 ms after the table, it is given up to 0.6 s of the dead instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 62 ms in the simulator, at a worker that was 45% busy. They lose nothing. The more time the heirs have to spare, the shorter the delay.
 
 ## Review
 A second reader ran `autoscaler` with reminders and without. It failed in 2 runs of 18 with them, and in 1 of 18 without, each time as the heirs began. The median of the longest delays was 34 ms against 38.
@@ -105,6 +92,3 @@ Every run is below, in order, on fresh seeds, four at a time on 16 cores. The ot
 | no | UDP | 3260018000 | pass | 28.8 ms |
 | no | UDP | 2178215634 | pass | 45.6 ms |
 | no | UDP | 263987073 | pass | 38.2 ms |
-
-## The conditions in full
-If a successor's first word to the switches is lost three times, or comes 25 ms after the table, it is given up to 0.6 s of the dead instance's traffic at once. The flows that it already had can then be delayed by over 50 ms, for a moment: 62 ms in the simulator, at a worker that was 45% busy. They lose nothing. The more time the successors have to spare, the shorter the delay.

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D53"]
-harm = "delay"
-summary = "A switch's long backlog takes several times as long to leave if the tier shrinks meanwhile."
-when = "A switch has been cut off for over 5 s, and the tier shrinks while its backlog leaves."
-effect = "The backlog takes a twelfth of its length for each link that was merged, and the switch's fresh packets wait behind it. Nothing is lost."
-remedy = "Wait a few seconds after a switch is back before shrinking the tier."
+status = "mended"
 +++
 
 # merged-backlogs: backlogs that are merged are paced one after another
@@ -18,7 +11,17 @@ In an independent test, a switch was cut off for 24 s, and the tier went from fo
 The switch appends each old link's packets to the new link. The pace goes by the gaps between the arrival times of bundles that follow each other, so the same 24 s are paced once for each old link.
 
 ## Fix
-None has been built. To send the older bundles with no gap would let seconds of packets go at once, and so trade delay for loss. The switch should merge the packets by their arrival.
+A long backlog has a second pace, by which the most that the link has stored leaves evenly in a twelfth of the interruption. The link keeps to whichever pace is ahead. So it never sends faster than twelve times the rate at which its packets came, at that moment or on average.
+
+Other ways were weighed, and not built:
+
+- To send the older bundles with no gap would let seconds of packets go at once, and so trade delay for loss.
+- To sort the bundles by arrival leaves the packets that have no number yet, whose times overlap with those of other links' bundles.
+- To take the shorter of the two gaps for each bundle would make random arrivals leave about 19 times as fast as they came.
+
+## Cost
+The quiet part of an uneven backlog now leaves at twelve times the mean rate, which is faster than it did.
 
 ## Tests
-Expected to fail: `merged_backlogs_leave_in_a_twelfth_of_their_length` in `crates/protocol/src/link/catch_up.rs`. It has only the pacing, and not the switch.
+- `merged_backlogs_leave_in_a_twelfth_of_their_length` in `crates/protocol/src/link/catch_up.rs`
+- `the_backlogs_of_links_that_a_scale_has_joined_leave_in_about_a_twelfth_of_their_length` in `crates/sim/tests/races/backlogs.rs`

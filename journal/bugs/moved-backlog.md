@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B14"]
-harm = "delay"
-summary = "A backlog that moves with its slots delays the destination's own flows."
-when = "Slots move away from an instance that was cut off from the switches."
-effect = "The destination's own flows wait behind their backlog."
-remedy = "Keep headroom."
+status = "mended"
 +++
 
 # moved-backlog: a backlog that moves with its slots delays the destination's own flows
@@ -20,16 +13,11 @@ At the flip a switch puts all that it has kept for those slots on the destinatio
 That is the cause of [heir-backlog](heir-backlog.md) too, where the backlog is 0.7 s at most. Here it is as long as the cut.
 
 ## Fix
-A side queue has been built, and is not in the tree: see [the decision](../decisions/side-queue.md). With it the test below passes.
+The backlog waits in [a side queue](../decisions/side-queue.md), and uses the room that the link's own packets leave.
 
 ## Cost
-None, as nothing has changed.
+The moved slots' fresh packets wait for their backlog, which now gives way to the destination's own packets. A backlog that does not shrink is merged with the link's own packets after half a second or more,
+and so is one whose destination gives a slot away. Those packets then wait behind it, as they did before. The fix has been timed only in the simulator.
 
 ## Tests
-Expected to fail: `a_backlog_that_moves_with_its_slots_delays_none_of_the_destinations_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`.
-
-## Known issue
-If slots move away from an instance that has been cut off from the switches, their destination is given all that has waited for them at once. The flows that it already had are delayed until it has worked that off: by 323 ms in the simulator, after a cut of 3 s of traffic that would keep it 20% busy. They lose nothing.
-
-## The conditions in full
-If slots move away from an instance that has been cut off from the switches, their destination is given all that has waited for them at once. The flows that it already had are delayed until it has worked that off: by 323 ms in the simulator, after a cut of 3 s of traffic that would keep it 20% busy. They lose nothing.
+`a_backlog_that_moves_with_its_slots_delays_none_of_the_destinations_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs.rs`, and all of `backlogs/side_queue.rs`.
