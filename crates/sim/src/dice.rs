@@ -1,4 +1,4 @@
-//! The one source of chance in a run.
+//! Chance, drawn from a seed.
 
 use std::time::Duration;
 

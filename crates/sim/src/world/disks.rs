@@ -9,6 +9,7 @@ use ferry_wire::witness::{PositionFile, TableFile};
 use ferry_wire::{NodeId, SwitchId, Time};
 
 use super::node::{Input, Role};
+use super::streams::Stream;
 use super::{Happening, World};
 use crate::transcript::Detail;
 
@@ -82,7 +83,8 @@ impl World {
 
     /// It takes as long as one of the log's members does to sync, which is part of a commit.
     pub(super) fn write_to_disk(&mut self, at: usize, save: Save) {
-        let (write, takes) = (self.next_serial(), self.dice.up_to(self.setup.commit / 2));
+        let (write, takes) =
+            (self.next_serial(), self.dice.of(Stream::Disk(at)).up_to(self.setup.commit / 2));
         self.nodes[at].disk.writes += 1;
         self.nodes[at].disk.unsynced.push((write, save));
         self.schedule(self.now + takes, Happening::Sync { at, write });
@@ -121,7 +123,7 @@ impl World {
         self.nodes[at].disk.probe = None;
         self.nodes[at].disk.nat_log.lose_power();
         for (_, save) in std::mem::take(&mut self.nodes[at].disk.unsynced) {
-            if self.now >= self.nodes[at].disk.stalled_until && self.dice.percent(30) {
+            if self.now >= self.nodes[at].disk.stalled_until && self.dice.of(Stream::Disk(at)).percent(30) {
                 self.nodes[at].disk.apply(&save);
             }
         }

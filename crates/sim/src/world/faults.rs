@@ -2,6 +2,7 @@
 
 use ferry_wire::{NodeId, Owner, Time};
 
+use super::streams::Stream;
 use super::{Happening, World};
 use crate::Branch;
 use crate::fault::{Ambush, Connections, Cue, Fault, Harm, Severs, Site, Target, Way};
@@ -90,7 +91,11 @@ impl World {
         let Some(process) = &self.nodes[at].process else { return };
         let unsent = process.unsent.len();
         if !self.nodes[at].frozen {
-            let gets_out = if self.setup.cuts_outboxes { self.dice.below(unsent + 1) } else { 0 };
+            let gets_out = if self.setup.cuts_outboxes {
+                self.dice.of(Stream::Process(at)).below(unsent + 1)
+            } else {
+                0
+            };
             self.send(at, gets_out);
             if (1..unsent).contains(&gets_out) {
                 self.checker.branches.reach(if crash {

@@ -7,6 +7,7 @@ use ferry_wire::log::Predecessor;
 use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId, Time};
 
 use super::node::Input;
+use super::streams::Stream;
 use super::{Happening, World};
 use crate::fault::Site;
 use crate::ms;
@@ -27,7 +28,7 @@ impl World {
 
     /// Asks the coordinator that wrote last to found a tier. The answer appears under the token.
     pub fn init(&mut self, config: &Config, old_tier: OldTier) -> u64 {
-        let request = init(config, old_tier, self.dice.any());
+        let request = init(config, old_tier, self.dice.of(Stream::Names).any());
         self.request(self.leader(), request)
     }
 
@@ -110,7 +111,7 @@ impl World {
         self.say(Detail::Steps, format_args!("log: restored"));
         let history = match self.setup.defect {
             Some(Defect::SharedHistory) => !backup.cluster.table.identity.tier,
-            _ => self.dice.any(),
+            _ => self.dice.of(Stream::Names).any(),
         };
         let since =
             Predecessor { switches: added.iter().map(|&id| (id, None)).collect(), ..Predecessor::default() };

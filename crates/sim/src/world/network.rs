@@ -8,6 +8,7 @@ use ferry_wire::message::{Message, Order, Report};
 use ferry_wire::{NodeId, Peer, Time};
 
 use super::node::{Input, Output};
+use super::streams::Stream;
 use super::turn::TURN;
 use super::{Happening, World};
 use crate::check::Promise;
@@ -75,15 +76,20 @@ impl World {
         self.faults.iter().find_map(|(_, fault)| fault.storm(from, to, medium))
     }
 
-    fn straggle(&mut self, at: Time, storm: Storm, happening: Happening) {
-        let at = at + self.dice.up_to(storm.lateness);
+    fn straggle(&mut self, link: Stream, at: Time, storm: Storm, happening: Happening) {
+        let at = at + self.dice.of(link).up_to(storm.lateness);
         self.stragglers_until = self.stragglers_until.max(at);
         self.schedule(at, happening);
     }
 
     fn carry(&mut self, at: usize, to: NodeId, medium: Medium, input: Input) {
         let (from, receiver) = (self.nodes[at].id, self.position(to));
-        let mut arrival = self.now + self.setup.latency / 4 + self.dice.up_to(self.setup.latency * 3 / 4);
+        let link = match medium {
+            Medium::Datagrams => Stream::Datagrams(at, receiver),
+            _ => Stream::Messages(at, receiver),
+        };
+        let mut arrival =
+            self.now + self.setup.latency / 4 + self.dice.of(link).up_to(self.setup.latency * 3 / 4);
         if let (Some(link), Input::Datagram { payload, .. }) = (self.setup.link, &input) {
             let clear_at = &mut self.nodes[receiver].link_clear_at;
             let wait = *clear_at - self.now + link.time_for(payload.len() + IPV4_UDP_AND_SEAL_BYTES);
@@ -105,12 +111,12 @@ impl World {
         let Some(storm) = self.storm(from.into(), to.into(), medium) else {
             return self.schedule(arrival, Happening::Arrive(to, input));
         };
-        if self.dice.percent(storm.doubled_percent) {
-            self.straggle(arrival, storm, Happening::Arrive(to, input.clone()));
+        if self.dice.of(link).percent(storm.doubled_percent) {
+            self.straggle(link, arrival, storm, Happening::Arrive(to, input.clone()));
         }
-        if self.dice.percent(storm.late_percent) {
-            self.straggle(arrival, storm, Happening::Arrive(to, input));
-        } else if !self.dice.percent(storm.lost_percent) {
+        if self.dice.of(link).percent(storm.late_percent) {
+            self.straggle(link, arrival, storm, Happening::Arrive(to, input));
+        } else if !self.dice.of(link).percent(storm.lost_percent) {
             self.schedule(arrival, Happening::Arrive(to, input));
         }
     }
@@ -149,7 +155,9 @@ impl World {
                     // Of many inputs, one would always draw a short wait. So a long one is waited out whole.
                     let whole =
                         if coalescing_delay >= LONG_DELAY { coalescing_delay } else { Duration::ZERO };
-                    let woken = self.now + whole + self.dice.up_to(coalescing_delay - whole + TURN * 4);
+                    let woken = self.now
+                        + whole
+                        + self.dice.of(Stream::Turns(at)).up_to(coalescing_delay - whole + TURN * 4);
                     node.due = node.due.min(woken.max(process.busy_until));
                 }
             }
@@ -186,37 +194,40 @@ impl World {
             self.checker.fail(Promise::Log, format!("{from} has two requests out"));
         }
         let storm = self.storm(from.into(), Site::Log, Medium::Log).unwrap_or_default();
-        let arrival = self.now + self.setup.commit / 4 + self.dice.up_to(self.setup.commit / 2);
+        let link = Stream::Log(at);
+        let arrival = self.now + self.setup.commit / 4 + self.dice.of(link).up_to(self.setup.commit / 2);
         let land = |ticket| Happening::Land { from, ticket, request };
-        if self.dice.percent(storm.doubled_percent) {
+        if self.dice.of(link).percent(storm.doubled_percent) {
             self.give_up(from, ticket);
-            self.straggle(arrival, storm, land(None));
-        } else if self.dice.percent(storm.lost_percent) {
+            self.straggle(link, arrival, storm, land(None));
+        } else if self.dice.of(link).percent(storm.lost_percent) {
             self.give_up(from, ticket);
-            if self.dice.percent(50) {
+            if self.dice.of(link).percent(50) {
                 self.schedule(arrival, land(None));
             }
-        } else if self.dice.percent(storm.late_percent) {
-            self.straggle(arrival, storm, land(Some(ticket)));
+        } else if self.dice.of(link).percent(storm.late_percent) {
+            self.straggle(link, arrival, storm, land(Some(ticket)));
         } else {
             self.schedule(arrival, land(Some(ticket)));
         }
     }
 
     pub(super) fn give_up(&mut self, coordinator: NodeId, ticket: u64) {
-        let at = self.now + self.dice.spread(ms(1), LOG_TIMEOUT);
+        let link = Stream::Log(self.position(coordinator));
+        let at = self.now + self.dice.of(link).spread(ms(1), LOG_TIMEOUT);
         self.stragglers_until = self.stragglers_until.max(at);
         self.schedule(at, Happening::Arrive(coordinator, Input::Log(ticket, Reply::Unknown.into())));
     }
 
     pub(super) fn land(&mut self, from: NodeId, ticket: Option<u64>, request: Box<Request>) {
+        let link = Stream::Log(self.position(from));
         if let Some(fate) = self.cut(from.into(), Site::Log, Medium::Log) {
             if let Some(ticket) = ticket {
                 self.give_up(from, ticket);
             }
             if fate == Connections::Stall {
                 let storm = Storm { lateness: ms(300), ..Storm::default() };
-                self.straggle(self.now, storm, Happening::Land { from, ticket: None, request });
+                self.straggle(link, self.now, storm, Happening::Land { from, ticket: None, request });
             }
             return;
         }
@@ -239,8 +250,8 @@ impl World {
                 let storm = self.storm(from.into(), Site::Log, Medium::Log).unwrap_or_default();
                 let arrival = self.now + self.setup.commit / 4;
                 let reply = Happening::Arrive(from, Input::Log(ticket, reply.into()));
-                match self.dice.percent(storm.late_percent) {
-                    true => self.straggle(arrival, storm, reply),
+                match self.dice.of(link).percent(storm.late_percent) {
+                    true => self.straggle(link, arrival, storm, reply),
                     false => self.schedule(arrival, reply),
                 }
             }

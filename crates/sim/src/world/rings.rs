@@ -6,6 +6,7 @@ use ferry_protocol::ring::{Memory, Offer, Ring};
 use ferry_wire::NodeId;
 
 use super::node::Input;
+use super::streams::Stream;
 use super::{Happening, World};
 use crate::fault::Medium;
 
@@ -32,7 +33,8 @@ impl World {
             process.machine().handle_ring(now, offer, ring.clone());
         }
         self.rings.insert(pair, ring.clone());
-        let arrival = self.now + self.dice.up_to(self.setup.latency);
+        let link = Stream::Messages(at, self.position(pair.1));
+        let arrival = self.now + self.dice.of(link).up_to(self.setup.latency);
         self.schedule(arrival, Happening::Arrive(pair.1, Input::Ring(offer, ring)));
     }
 

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use ferry_wire::{NodeId, SwitchId, Time};
 
 use super::World;
+use super::streams::Stream;
 use crate::Wider;
 use crate::traffic::Sent;
 
@@ -41,7 +42,8 @@ impl World {
                 self.router.failing.remove(&id);
                 continue;
             }
-            let (now, dice) = (self.now, &mut self.dice);
+            let at = self.position(NodeId::Switch(id));
+            let (now, dice) = (self.now, self.dice.of(Stream::Router(at)));
             let mut delay = || if dice.percent(70) { hold_time } else { dice.up_to(hold_time) };
             let &mut (since, _) = self.router.failing.entry(id).or_insert_with(|| (now, now + delay()));
             self.checker.switch_fails_health_check(now, id, now - since);

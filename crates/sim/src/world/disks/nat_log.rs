@@ -12,6 +12,7 @@ use crate::traffic::Seen;
 use crate::transcript::Detail;
 use crate::world::World;
 use crate::world::node::Role;
+use crate::world::streams::Stream;
 
 #[derive(Default)]
 pub struct NatLog {
@@ -64,8 +65,13 @@ impl World {
             synced_until = Some(now);
         } else {
             let takes = |dice: &mut crate::Dice| longest_sync / 2 + dice.up_to(longest_sync / 2);
-            let begin =
-                || (self.now + takes(&mut self.dice), now + Duration::from_nanos(1), pending.flows.len());
+            let begin = || {
+                (
+                    self.now + takes(self.dice.of(Stream::Disk(at))),
+                    now + Duration::from_nanos(1),
+                    pending.flows.len(),
+                )
+            };
             node.due = node.due.min(pending.sync.get_or_insert_with(begin).0);
         }
         if synced_until.is_some_and(|until| worker.handle_nat_log_sync(until)) {
