@@ -95,6 +95,10 @@ impl Link {
         self.mixed_until = now;
     }
 
+    pub fn trace(&self, now: Time) -> String {
+        format!("w{} out {} oldest {} ring {} {}", self.owner.worker.0, self.queued_packets, (now - self.oldest_accepted()).as_millis(), self.has_ring(), self.admission.trace(now))
+    }
+
     /// What the worker is told with each bundle.
     #[inline]
     pub(super) fn demand(&self, now: Time) -> Demand {

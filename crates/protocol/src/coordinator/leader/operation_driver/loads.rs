@@ -33,7 +33,7 @@ impl Loads {
         slots.iter().map(|slot| self.slots[slot.index()]).sum()
     }
 
-    fn of_worker(&self, worker: Owner) -> f64 {
+    pub fn of_worker(&self, worker: Owner) -> f64 {
         self.workers.get(&worker).copied().unwrap_or(0.0)
     }
 
