@@ -18,6 +18,9 @@ use crate::timing::Timing;
 
 /// Each move costs every switch the same, whatever its size, so those of a round are large.
 pub const MOVE_FLOWS: u64 = 64_000;
+/// A failover has every switch write its table twice, and look through all that it has stored for the dead worker.
+/// That takes the time that rounds would, so none begins for this long after successors are named.
+pub const AFTER_FAILOVER: Duration = Duration::from_millis(400);
 /// Longer than a pre-copy takes as a rule, so that a move is granted in the round after its plan.
 const SHORTEST_ROUND: Duration = Duration::from_millis(64);
 /// A move may be slow for reasons of its own, and the others must go on.
