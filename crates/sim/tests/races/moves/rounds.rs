@@ -129,3 +129,29 @@ fn a_plan_that_relieves_an_overloaded_worker_has_no_rounds() {
     script.world.surge(None, &[]);
     script.wait(s(1)).end();
 }
+
+#[test]
+fn no_round_begins_just_after_a_failover() {
+    let mut script = tier(50);
+    script.begin(Goal::Scale(7)).wait(ms(170)).now(&[A], Harm::Crash, FOR_GOOD);
+    assert_eq!(script.wait(s(8)).outcome(), Some(Outcome::Complete));
+    let inherited = moments(&script, &["log: inherited"]).into_keys().next_back().unwrap();
+    let next = moments(&script, &["log: planned"]).into_keys().find(|&at| at >= inherited).unwrap();
+    assert!((ms(350)..ms(500)).contains(&(next - inherited)), "{inherited:?}, then {next:?}");
+    script.end();
+}
+
+/// Every switch asks for redirects while A is dead. Switch 7 has missed only the moves to the last instance.
+#[test]
+fn a_late_switch_is_told_only_of_the_moves_that_it_has_missed() {
+    let mut script = tier(50);
+    assert_eq!(script.begin(Goal::Scale(7)).wait(s(2)).outcome(), Some(Outcome::Complete));
+    script.now(&[switch(7)], cut(&COORDINATORS), s(5)).begin(Goal::Scale(8)).wait(s(2));
+    script.now(&[A], Harm::Crash, FOR_GOOD).skip(s(1));
+    script.world.transcript = Transcript::new(Detail::Packets);
+    script.wait(s(1));
+    let redirects = |from: &str| moments(&script, &[&format!("from worker {from}"), ": Redirect"]).len();
+    assert!(!moments(&script, &["switch 7 from worker 7.0: Redirect"]).is_empty());
+    assert_eq!(redirects(""), redirects("7.0"));
+    script.wait(s(6)).end();
+}
