@@ -70,6 +70,9 @@ pub struct Tier {
     pub public_ips: u32,
     pub vips: u32,
     pub backends_per_vip: u32,
+    /// Named tenants, each with a /24 of the NAT's clients. Any clients beyond those are the default tenant's.
+    #[serde(default)]
+    pub tenants: u32,
     pub max_flows_per_instance: Option<u64>,
     pub move_buffer: Option<ByteSize>,
     #[serde(default = "default_udp_timeout", with = "humantime_serde")]

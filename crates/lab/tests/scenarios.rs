@@ -122,6 +122,15 @@ fn smoke_passes() {
 }
 
 #[test]
+fn smoke_passes_when_some_of_its_clients_belong_to_named_tenants() {
+    let bench = Bench::new();
+    let (smoke, named) = (Path::new(SCENARIOS).join("smoke.toml"), bench.files.path().join("named.toml"));
+    fs::write(&named, fs::read_to_string(smoke).unwrap().replace("[tier]", "[tier]\ntenants = 1")).unwrap();
+    let report = bench.run(named.to_str().unwrap(), &[], 0);
+    assert_eq!(report["verdict"], "pass");
+}
+
+#[test]
 fn a_tier_that_flips_slots_and_moves_no_flows_fails() {
     let report = Bench::new().run("smoke.toml", &["--forget-state"], 1);
     assert!(report["violations"]["wrongly_reset"].as_u64() > Some(1000), "{}", report["violations"]);

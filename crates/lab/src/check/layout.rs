@@ -52,6 +52,8 @@ pub struct LocalSlot(pub u16);
 pub struct Layout {
     pub shard: ShardId,
     slots: u32,
+    /// How many tenants have names, and the VNI that they share.
+    named_tenants: (u32, u32),
     hasher: SipHasher13,
     /// Each public address's position in the pool.
     pool: HashMap<Ipv4Addr, u64, foldhash::fast::FixedState>,
@@ -63,7 +65,8 @@ impl Layout {
     pub fn new(config: &Config, shard: ShardId) -> Self {
         let hasher = SipHasher13::new_with_keys(config.hash_key[0], config.hash_key[1]);
         let (pool, backends) = Default::default();
-        let mut layout = Self { shard, slots: config.slots, hasher, pool, backends };
+        let named_tenants = (config.tenants.iter().len() as u32, config.edge.tenants_vni);
+        let mut layout = Self { shard, slots: config.slots, named_tenants, hasher, pool, backends };
         layout.extend(config);
         layout
     }
@@ -94,12 +97,16 @@ impl Layout {
 
     #[inline]
     pub fn slot(&self, tuple: &Tuple) -> SlotId {
-        let mut fields = [0; 13];
+        let ((tenants, vni), mut fields) = (self.named_tenants, [0; 17]);
         fields[0] = tuple.protocol as u8;
         fields[1..7].copy_from_slice(&end_bytes(tuple.client));
-        fields[7..].copy_from_slice(&end_bytes(tuple.remote));
+        fields[7..13].copy_from_slice(&end_bytes(tuple.remote));
         let hash = match tuple.service {
-            Service::Nat => self.hasher.hash(&fields),
+            Service::Nat if addresses::is_of_named_tenant(*tuple.client.ip(), tenants) => {
+                fields[13..].copy_from_slice(&vni.to_be_bytes());
+                self.hasher.hash(&fields)
+            }
+            Service::Nat => self.hasher.hash(&fields[..13]),
             Service::Balancer => self.hasher.hash(&fields[1..7]),
         };
         SlotId(((u128::from(hash) * u128::from(self.slots)) >> 64) as u32)

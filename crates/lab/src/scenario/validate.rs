@@ -64,6 +64,7 @@ fn validate_tier(tier: &Tier) -> Result<(), Flaw> {
     within("tier.switches", tier.switches, 1..=MAX_SWITCHES)?;
     within("tier.public_ips", tier.public_ips, 0..=4096)?;
     within("tier.vips", tier.vips, 0..=4096)?;
+    within("tier.tenants", tier.tenants, 0..=10_000)?;
     within("tier.backends_per_vip", tier.backends_per_vip, tier.vips.min(1)..=MAX_BACKENDS)?;
     within("tier.mtu", tier.mtu, 1280..=u16::MAX)
 }

@@ -3,6 +3,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use ferry_wire::config::{Backend, PublicAddress, Vip};
+use ipnet::Ipv4Net;
 
 const TENANTS: Ipv4Addr = Ipv4Addr::new(16, 0, 0, 1);
 const VISITORS: Ipv4Addr = Ipv4Addr::new(48, 0, 0, 1);
@@ -36,6 +37,16 @@ pub fn backend(vip: u32, number: u32) -> Backend {
 /// A client of the NAT.
 pub fn tenant(number: u32) -> Ipv4Addr {
     nth(TENANTS, number)
+}
+
+/// The clients of the NAT that one named tenant has.
+pub fn named_tenant(number: u32) -> Ipv4Net {
+    Ipv4Net::new_assert(nth(TENANTS, number << 8), 24).trunc()
+}
+
+/// Whether this address belongs to one of the first so many named tenants.
+pub fn is_of_named_tenant(client: Ipv4Addr, tenants: u32) -> bool {
+    (client.to_bits() >> 8).wrapping_sub(TENANTS.to_bits() >> 8) < tenants
 }
 
 /// A client of the VIPs.
