@@ -3,6 +3,7 @@
 use ferry_protocol::TakenOver;
 
 use super::*;
+use crate::nat_log::scribe::BUSY_ROUND;
 
 fn waiting(room: usize) -> (Recorder, mpsc::Receiver<(Time, Entry)>) {
     let (queue, entries) = mpsc::sync_channel(room);
@@ -52,6 +53,26 @@ fn a_line_is_in_its_file_when_its_worker_is_told_and_not_while_the_disk_refuses(
     let path = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
     assert!(fs::read_to_string(path).unwrap().contains(PORT));
     recorder.finish().unwrap();
+}
+
+/// A slow machine only lengthens the rounds.
+#[test]
+fn a_busy_log_is_synced_no_more_often_than_once_in_a_busy_round() {
+    const SYNCS: u32 = 20;
+    let dir = tempfile::tempdir_in(crate::nat_log::spool::FOLDER).unwrap();
+    let (queue, entries) = mpsc::sync_channel(100);
+    let troubles = std::sync::Arc::new(Troubles { waits: true, ..Troubles::default() });
+    let queues = std::sync::Mutex::new(vec![queue; SYNCS as usize]);
+    let send_ten = move || {
+        let Some(queue) = queues.lock().unwrap().pop() else { return };
+        (0..10).for_each(|_| queue.send((at(1), Entry::Opened { slot: SLOT, flow: flow(1) })).unwrap());
+    };
+    send_ten();
+    troubles.wake_worker.get_or_init(|| Box::new(send_ten));
+    let began = std::time::Instant::now();
+    Scribe::new(dir.path(), troubles.clone()).unwrap().run(&entries);
+    assert_eq!(troubles.saved.load(Relaxed), 10 * u64::from(SYNCS));
+    assert!(began.elapsed() >= BUSY_ROUND * (SYNCS - 1), "{:?}", began.elapsed());
 }
 
 #[test]
