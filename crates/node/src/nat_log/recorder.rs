@@ -29,10 +29,13 @@ use super::spool::{self, Spool};
 use super::troubles::Troubles;
 use super::{Entry, recover};
 
-/// Several seconds' worth, at ten thousand new connections a second.
-const QUEUED_ENTRIES: usize = 1 << 16;
-/// Unless new flows wait, so many more wait for a disk that has stalled. They take about 100 MB, and as much again in the spool.
-const BACKLOG_ENTRIES: usize = 1 << 19;
+/// A fifth of a second's worth, at ten thousand new connections a second. Unlike the backlog, the queue always takes its
+/// memory, which is about 200 bytes for each.
+const QUEUED_ENTRIES: usize = 1 << 12;
+/// Unless new flows wait, so many are kept while the worker has no lease.
+const UNLEASED_ENTRIES: usize = 1 << 16;
+/// Unless new flows wait, so many more wait for a disk that has stalled. They take about 120 MB, and as much again in the spool.
+const BACKLOG_ENTRIES: usize = 590_000 - QUEUED_ENTRIES;
 /// A turn moves at most so many of them to the queue, which takes it under a millisecond.
 const BACKLOG_STEP: usize = 1 << 13;
 const RECOVER_AGAIN_AFTER: Duration = Duration::from_secs(10);
@@ -315,7 +318,7 @@ impl Recorder {
     fn send(&mut self, at: Time, entry: Entry) {
         if at < self.leased_until {
             self.enqueue(at, entry);
-        } else if self.troubles.waits || self.unleased.len() < QUEUED_ENTRIES {
+        } else if self.troubles.waits || self.unleased.len() < UNLEASED_ENTRIES {
             self.unleased.push((at, entry));
         } else {
             self.count_loss();
