@@ -13,7 +13,7 @@ use ipnet::IpNet;
 
 use crate::config::Route;
 use crate::prefix_table::PrefixTables;
-use crate::tenant::{DEFAULT_NAME, Named, Tenant, Tenants};
+use crate::tenant::{DEFAULT_NAME, Home, Named, Tenant, Tenants};
 use crate::trace::Hop;
 use crate::{Config, Network, Side, TenantId};
 
@@ -57,6 +57,8 @@ pub struct Routes {
     named: HashMap<TenantId, (u32, Arc<Named>)>,
     /// The same tenants, by VNI.
     by_their_vni: BTreeSet<(u32, TenantId)>,
+    /// Of those that are folded. A switch asks for each packet, and by way of `named` that would miss the cache three times.
+    homes: HashMap<TenantId, Home>,
     /// The `peers` of each named tenant, by its number.
     peers: PrefixTables<()>,
     /// The VNI and the prefix of a named tenant's route, with each next hop that it is about to get.
@@ -85,6 +87,7 @@ impl Routes {
         // All removals come first, since a prefix may pass from one tenant to another.
         for named in replaced.iter().filter_map(|&[was, _]| was) {
             self.named.remove(&named.id);
+            self.homes.remove(&named.id);
             self.by_their_vni.remove(&(named.tenant.vni, named.id));
             named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, None));
             announced(named).for_each(|it| _ = self.announced.remove(&it));
@@ -107,6 +110,7 @@ impl Routes {
         }
         for named in replaced.iter().filter_map(|&[_, is]| is) {
             self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
+            self.homes.extend(named.tenant.home.map(|home| (named.id, home)));
             self.by_their_vni.insert((named.tenant.vni, named.id));
             self.announced.extend(announced(named));
             self.ipv6_macs.extend(ipv6_macs(named));
@@ -229,6 +233,12 @@ impl Routes {
     #[inline]
     pub fn tenant(&self, network: Network) -> Option<&Arc<Named>> {
         self.named.get(&network.named_tenant()?).map(|(_, named)| named)
+    }
+
+    /// None unless the network is a folded tenant's, and that one is still there.
+    #[inline(always)]
+    pub fn home(&self, network: Network) -> Option<Home> {
+        self.homes.get(&network.named_tenant()?).copied()
     }
 
     /// Whether any route is to an IPv6 prefix, or has its next hops pinged at an IPv6 address.
