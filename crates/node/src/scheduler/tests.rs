@@ -50,7 +50,8 @@ fn a_process_cannot_hand_over_another_ones_thread() {
     let socket = Socket::new(Domain::UNIX, Type::SEQPACKET, None).unwrap();
     socket.connect(&address(&options.name).unwrap()).unwrap();
     let (_, file) = Page::create(stranger).unwrap();
-    shared::send_files(socket.as_fd(), &stranger.as_raw().to_ne_bytes(), &[file]).unwrap();
+    let files = [file, tempfile::tempfile().unwrap().into()];
+    shared::send_files(socket.as_fd(), &stranger.as_raw().to_ne_bytes(), &files).unwrap();
     let [has_hung_up] = sys::wait([Some(socket.as_fd())], Duration::from_secs(60));
     let after = nix::sched::sched_getaffinity(stranger).unwrap();
     child.kill().and_then(|()| child.wait()).unwrap();
@@ -60,10 +61,46 @@ fn a_process_cannot_hand_over_another_ones_thread() {
 #[test]
 fn a_thread_that_was_stopped_or_has_ended_is_not_moved_about() {
     let (thread, now, ms) = (nix::unistd::gettid(), sys::now(), Duration::from_millis);
-    let member = Member { thread, page: Page::create(thread).unwrap().0, placed: 0.into() };
+    let member = Member {
+        thread,
+        page: Page::create(thread).unwrap().0,
+        bell: tempfile::tempfile().unwrap(),
+        placed: 0.into(),
+    };
     member.page.set_turn(Turn::new(now, 0));
     member.placed.store(Turn::new(now + ms(199), 1).word(), Relaxed);
     assert_eq!([member.turn(now + ms(9)).core(), member.turn(now + ms(200)).core()], [1, Turn::NONE.core()]);
     member.placed.store(Turn::NONE.word(), Relaxed);
     assert_eq!(member.turn(now), Turn::NONE);
+}
+
+#[test]
+fn a_thread_is_called_once_and_the_later_it_is_the_longer_it_is_then_left_alone() {
+    let (thread, now, ms) = (nix::unistd::gettid(), Time::ZERO + HORIZON, Duration::from_millis);
+    let (core, due) = (sys::current_core(), Time::ZERO + (HORIZON - ms(20)));
+    let bell = nix::sys::eventfd::EventFd::new().unwrap();
+    let (page, ringer) = (Page::create(thread).unwrap().0, bell.as_fd().try_clone_to_owned().unwrap());
+    let turn = Turn::new(due, core).awaiting_call(true);
+    page.set_turn(turn);
+    let members = Members::new(vec![Member { thread, page, bell: ringer.into(), placed: 0.into() }.into()]);
+    assert_eq!([(); 2].map(|()| members.give(core, 0, turn, now)), [true, false]);
+    assert_eq!(bell.read(), Ok(1));
+    assert_eq!(Vec::from_iter(members.turns()), [Turn::new(now + ms(10), core).awaiting_call(true)]);
+}
+
+#[test]
+fn a_thread_that_is_never_called_wakes_by_itself_and_then_keeps_to_its_own_timer() {
+    let name = format!("silent-{}", std::process::id());
+    let listener = Socket::new(Domain::UNIX, Type::SEQPACKET, None).unwrap();
+    listener.bind(&address(&name).unwrap()).and_then(|()| listener.listen(1)).unwrap();
+    let mut client = Client::new(&name).unwrap();
+    let (connection, _) = listener.accept().unwrap();
+    let (_, files) = shared::receive_files(connection.as_fd()).unwrap();
+    let page = Page::map(&files[0], nix::unistd::gettid()).unwrap();
+    page.set_tick(tick::LONGEST);
+    let awaited_a_call = |()| {
+        client.await_turn([], sys::now());
+        page.turn().awaits_call()
+    };
+    assert_eq!([(); 3].map(awaited_a_call), [true, true, false]);
 }
