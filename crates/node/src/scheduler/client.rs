@@ -67,7 +67,7 @@ impl Client {
     ) -> [bool; N] {
         const { assert!(N <= MOST_SOURCES) };
         // A host with no tick has cores to spare, and there a timer is prompter.
-        let calls = |it: &&Joined| !it.page.tick().is_zero() && self.missed_calls < MOST_MISSED_CALLS;
+        let calls = |it: &&Joined| !it.page.tick().is_zero() && *CALL && self.missed_calls < MOST_MISSED_CALLS;
         let Some(Joined { page, bell, .. }) = self.joined.as_ref().filter(calls) else {
             self.sleep_until(due);
             return sys::wait(sources, due - sys::now());
@@ -130,3 +130,4 @@ fn join(name: &str) -> io::Result<Joined> {
     shared::send_files(socket.as_fd(), &gettid().as_raw().to_ne_bytes(), &files)?;
     Ok(Joined { socket, page, bell })
 }
+static CALL: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("X_NOCALL").is_none());
