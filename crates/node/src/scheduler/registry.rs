@@ -70,7 +70,7 @@ impl Registry {
             let cores = self.common.cores.list().len() as u32;
             tick.measure(now, has_traffic.then(|| self.common.polled() / cores));
             if has_changed || tick.length() != before {
-                members.iter().for_each(|member| member.page.set_tick(tick.length()));
+                members.iter().for_each(|member| member.page.set_tick(match ferry_protocol::knob!("X_TICK", 0) { 0 => tick.length(), _ if tick.length().is_zero() => tick.length(), us => Duration::from_micros(us.into()) }));
             }
             if tick.length() != before {
                 debug!(tick = ?tick.length(), "the tick has changed");

@@ -53,6 +53,9 @@ impl Worker {
     }
 
     pub(super) fn next_look_at_rings(&self, now: Time) -> Option<Time> {
+        if crate::knob!("X_READS", 1) > 1 && let Some(at) = self.next_read(now) {
+            return Some(at);
+        }
         let after = self.moderation.delay / 4;
         let has_many = self.state.as_ref().is_some_and(|state| state.timing.is_large);
         (has_many && after >= SHORTEST_LOOK).then(|| now + after)
