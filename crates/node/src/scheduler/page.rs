@@ -85,7 +85,7 @@ impl Page {
     }
 
     pub fn tick(&self) -> Duration {
-        Duration::from_nanos(self.word(1).load(Relaxed)).min(LONGEST)
+        Duration::from_nanos(self.word(1).load(Relaxed)).min(LONGEST * 2)
     }
 
     pub fn set_tick(&self, tick: Duration) {
