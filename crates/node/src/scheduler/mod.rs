@@ -159,19 +159,15 @@ impl Member {
     fn turn(&self, now: Time) -> Turn {
         let said = self.page.turn();
         let counts = now - said.due() < HORIZON && said.due() - now < HORIZON;
-        let placed = Turn::from_word(self.placed.load(Relaxed));
-        // A move that is under way holds back only the turn that it was made for.
-        let is_over = placed.due() > now + SETTLES_IN && said.due() + HORIZON > placed.due();
-        if !counts { Turn::NONE } else if is_over && placed != Turn::NONE { said } else { said.max(placed) }
+        if counts { said.max(Turn::from_word(self.placed.load(Relaxed))) } else { Turn::NONE }
     }
 
     /// Does nothing if its turn is no longer the one `seen`.
     fn move_to(&self, core: usize, seen: Turn, now: Time) {
-        let (before, placed) = (self.placed.load(Relaxed), Turn::new(now + HORIZON, core).word());
+        let settles_in = SETTLES_IN.max((now - self.page.turn().due()) / 2);
+        let (before, placed) = (self.placed.load(Relaxed), Turn::new(now + settles_in, core).word());
         if self.turn(now) == seen && self.placed.compare_exchange(before, placed, Relaxed, Relaxed).is_ok() {
             Cores::one(core).confine(self.thread).ok();
-            let settled = Turn::new(sys::now() + SETTLES_IN, core).word();
-            self.placed.compare_exchange(placed, settled, Relaxed, Relaxed).ok();
         }
     }
 }
