@@ -11,7 +11,7 @@ use super::{Case, milliseconds};
 use crate::check::{Sample, ShardId, Span};
 use crate::report::Spike;
 
-const MOST_SPIKES: usize = 8;
+const MOST_SPIKES: usize = 24;
 /// Each stretch of this length has at most one.
 const APART: Duration = Duration::from_millis(200);
 
@@ -45,6 +45,8 @@ fn spike<'a>(case: &Case, worst: &Sample, slow: impl Iterator<Item = &'a Sample>
         switches.extend(sample.switch);
         next_hops.insert(ShardId::of(sample.slot, shards as u32).index);
     }
+    eprintln!("SPIKE {:.3} {} {} {} {} {}", case.at_s(worst.scheduled.first), worst.scheduled.first.as_nanos(), worst.delay.as_nanos(), worst.switch.unwrap().0, ShardId::of(worst.slot, shards as u32).index,
+        case.timeline.tenures(worst.slot).iter().filter(|it| case.timeline.on_path(it, worst.switch).meets(wait(worst))).map(|it| it.owner.worker.to_string()).collect::<Vec<_>>().join(","));
     Spike {
         at_s: case.at_s(worst.scheduled.first),
         max_ms: milliseconds(worst.delay),

@@ -157,3 +157,13 @@ mod tests {
         assert_eq!(threads.map(|thread| (clock.read(&thread, resumed) - Time::ZERO).as_secs()), [160; 2]);
     }
 }
+
+thread_local!(static TURNS: std::cell::RefCell<Option<std::io::BufWriter<std::fs::File>>> = const { std::cell::RefCell::new(None) });
+pub fn log_turn(name: impl FnOnce() -> String, values: [u64; 6]) {
+    use std::io::Write;
+    if ferry_protocol::knob!("X_TURNS", 0) == 0 { return; }
+    TURNS.with_borrow_mut(|file| {
+        let file = file.get_or_insert_with(|| std::io::BufWriter::with_capacity(2048, std::fs::File::create(format!("/dev/shm/spikes-turns/{}", name())).unwrap()));
+        for it in values.into_iter().chain([super::current_core() as u64, cpu_time().as_nanos() as u64]) { file.write_all(&it.to_ne_bytes()).ok(); }
+    })
+}
