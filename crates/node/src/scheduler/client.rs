@@ -1,16 +1,17 @@
 //! A packet thread's side of the scheduler.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::time::Duration;
 
 use anyhow::Result;
 use ferry_wire::Time;
+use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::unistd::gettid;
 use socket2::{Domain, Socket, Type};
 use tracing::{info, warn};
 
-use super::page::{Page, Turn};
+use super::page::{LONGEST_WAIT_FOR_CALL, Page, Turn};
 use crate::cores::{Cores, THIS_THREAD};
 use crate::sys::{self, shared};
 
@@ -18,14 +19,24 @@ use crate::sys::{self, shared};
 const CHECK_EVERY: Duration = Duration::from_millis(250);
 /// A turn that is not over by then has most likely lost its core, so the thread counts as due again.
 const LONGEST_TURN: Duration = Duration::from_millis(4);
+/// A thread that has waited in vain so many times in a row goes by its own timer until the next check.
+const MOST_MISSED_CALLS: u8 = 2;
+const MOST_SOURCES: usize = 3;
 
 /// It stands for the thread that made it, and must be dropped before that ends.
 pub struct Client {
     name: String,
     /// The thread's cores while it has no scheduler.
     own_cores: Cores,
-    joined: Option<(Socket, Page)>,
+    joined: Option<Joined>,
     check_at: Time,
+    missed_calls: u8,
+}
+
+struct Joined {
+    socket: Socket,
+    page: Page,
+    bell: EventFd,
 }
 
 impl Client {
@@ -34,31 +45,61 @@ impl Client {
         let own_cores = Cores::allowed()?;
         let joined =
             join(name).inspect_err(|error| warn!(name, %error, "found no scheduler; will keep looking"));
-        Ok(Self { name: name.into(), own_cores, joined: joined.ok(), check_at: sys::now() + CHECK_EVERY })
+        Ok(Self { name: name.into(), own_cores, joined: joined.ok(), check_at: sys::now() + CHECK_EVERY, missed_calls: 0 })
     }
 
     /// The thread is about to sleep, and wants a core by `due`. That is never, if it has no traffic.
     pub fn sleep_until(&self, due: Time) {
-        self.joined.iter().for_each(|(_, page)| page.set_turn(Turn::new(due, sys::current_core())));
+        self.joined.iter().for_each(|it| it.page.set_turn(Turn::new(due, sys::current_core())));
+    }
+
+    /// For a thread that has traffic. Sleeps until one of `sources` can be read, and says which, or until a core is free after `due`.
+    pub fn await_turn<const N: usize>(&mut self, sources: [Option<BorrowedFd<'_>>; N], due: Time) -> [bool; N] {
+        const { assert!(N <= MOST_SOURCES) };
+        // A host with no tick has cores to spare, and there a timer is prompter.
+        let calls = |it: &&Joined| !it.page.tick().is_zero() && self.missed_calls < MOST_MISSED_CALLS && ferry_protocol::knob!("X_CALL", 1) == 1;
+        let Some(Joined { page, bell, .. }) = self.joined.as_ref().filter(calls) else {
+            self.sleep_until(due);
+            return sys::wait(sources, due - sys::now());
+        };
+        // The scheduler cannot see that a socket has woken a thread, so none may seem to sleep for long.
+        let due = due.min(sys::now() + page.tick());
+        page.set_turn(Turn::new(due, sys::current_core()).awaiting_call(true));
+        let mut all = [None; MOST_SOURCES + 1];
+        all[..N].copy_from_slice(&sources);
+        all[N] = Some(bell.as_fd());
+        loop {
+            let ready = sys::wait(all, due + LONGEST_WAIT_FOR_CALL - sys::now());
+            let (is_called, now) = (ready[N] && bell.read().is_ok(), sys::now());
+            if is_called {
+                self.missed_calls = 0;
+            } else if now >= due + LONGEST_WAIT_FOR_CALL {
+                self.missed_calls += 1;
+            }
+            // A call may be left over from the last sleep.
+            if now >= due || ready[..N].contains(&true) {
+                return std::array::from_fn(|source| ready[source]);
+            }
+        }
     }
 
     /// Returns the host's tick.
     pub fn begin_turn(&mut self, now: Time) -> Duration {
         if now >= self.check_at {
-            self.check_at = now + CHECK_EVERY;
+            (self.check_at, self.missed_calls) = (now + CHECK_EVERY, self.missed_calls.min(MOST_MISSED_CALLS - 1));
             self.check();
         }
-        let Some((_, page)) = &self.joined else { return Duration::ZERO };
+        let Some(Joined { page, .. }) = &self.joined else { return Duration::ZERO };
         // The turn of a thread with no traffic keeps no core polling.
         if page.turn().due() < Turn::NONE.due() {
-            page.set_turn(Turn::new(now + LONGEST_TURN, sys::current_core()));
+            page.set_turn(Turn::new(now + LONGEST_TURN * ferry_protocol::knob!("X_TURN", 4) / 4, sys::current_core()));
         }
         page.tick()
     }
 
     fn check(&mut self) {
         let name = &self.name;
-        if self.joined.take_if(|(socket, _)| sys::wait([Some(socket.as_fd())], Duration::ZERO)[0]).is_some() {
+        if self.joined.take_if(|it| sys::wait([Some(it.socket.as_fd())], Duration::ZERO)[0]).is_some() {
             warn!(name, "the scheduler has gone, so the kernel places this thread");
             self.own_cores.confine(THIS_THREAD).ok();
         } else if self.joined.is_none() {
@@ -68,11 +109,13 @@ impl Client {
 }
 
 /// It never waits.
-fn join(name: &str) -> io::Result<(Socket, Page)> {
+fn join(name: &str) -> io::Result<Joined> {
     let socket = Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
     socket.connect(&super::address(name)?)?;
     super::check_user(&socket)?;
     let (page, file) = Page::create(gettid())?;
-    shared::send_files(socket.as_fd(), &gettid().as_raw().to_ne_bytes(), &[file])?;
-    Ok((socket, page))
+    let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
+    let files = [file, bell.as_fd().try_clone_to_owned()?];
+    shared::send_files(socket.as_fd(), &gettid().as_raw().to_ne_bytes(), &files)?;
+    Ok(Joined { socket, page, bell })
 }

@@ -21,7 +21,8 @@ mod queues;
 mod registry;
 mod tick;
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
@@ -38,6 +39,7 @@ use tracing::info;
 
 pub use self::client::Client;
 use self::page::{Page, Turn};
+use self::queues::Look;
 use self::registry::Registry;
 use crate::cores::{Cores, THIS_THREAD};
 use crate::{BadInput, sys};
@@ -85,11 +87,18 @@ struct Common {
 struct Member {
     thread: Pid,
     page: Page,
+    /// An `eventfd` that the thread sleeps on. It never blocks.
+    bell: File,
     /// A [`Turn`]: where the scheduler last put it, and until when it is left alone. Its page shows that only once it has run.
     placed: AtomicU64,
 }
 
-type Members = Arc<[Arc<Member>]>;
+#[derive(Default)]
+struct Members {
+    all: Vec<Arc<Member>>,
+    /// The [`Turn`] of each when it was last looked at. Reading all their pages would take longer than many a turn does.
+    turns: Vec<AtomicU64>,
+}
 
 impl Scheduler {
     pub fn start(options: &Options) -> Result<Self> {
@@ -134,24 +143,76 @@ impl Common {
     }
 
     /// Runs only when its core has nothing else to do, so it shares no lock with any other thread.
-    fn poll_when_idle(&self, position: usize, lists: &Receiver<Members>) {
+    fn poll_when_idle(&self, position: usize, lists: &Receiver<Arc<Members>>) {
         sys::run_only_when_idle();
-        let (core, mut members) = (self.cores.list()[position], Members::default());
+        let (core, mut members) = (self.cores.list()[position], Arc::<Members>::default());
+        // The member that has just had this core, and the processor time since which the core has had nothing to do.
+        let (mut called, mut idle_from) = (None, None);
         while !self.is_stopped.load(Relaxed) {
-            members = lists.try_iter().last().unwrap_or(members);
             let now = sys::now();
-            match queues::overdue_elsewhere(members.iter().map(|member| member.turn(now)), core, now) {
-                queues::Look::Overdue(index, turn) => members[index].move_to(core, turn, now),
-                queues::Look::Nothing => {
+            called.take().into_iter().for_each(|index| _ = members.look_at(index, now));
+            members = lists.try_iter().last().unwrap_or(members);
+            match queues::next_for(members.turns(), core, now) {
+                Look::Overdue(index, turn) => {
+                    if members.give(core, index, turn, now) {
+                        (called, idle_from) = (Some(index), None);
+                    }
+                    continue;
+                }
+                Look::Nothing => {
+                    idle_from.get_or_insert_with(sys::cpu_time);
+                    members.look_at_those_on(core, now);
                     while sys::now() < now + LOOK_EVERY {
                         (0..64).for_each(|_| std::hint::spin_loop());
                     }
                 }
-                queues::Look::NoTraffic => thread::sleep(REST),
+                Look::NoTraffic => thread::sleep(REST),
             }
-            self.polled_ns[position].store(sys::cpu_time().as_nanos() as u64, Relaxed);
+            let cpu = sys::cpu_time();
+            let polled = cpu - idle_from.replace(cpu).unwrap_or(cpu);
+            self.polled_ns[position].fetch_add(polled.as_nanos() as u64, Relaxed);
             thread::yield_now();
         }
+    }
+}
+
+impl Members {
+    fn new(all: Vec<Arc<Member>>) -> Self {
+        let now = sys::now();
+        Self { turns: all.iter().map(|member| member.turn(now).word().into()).collect(), all }
+    }
+
+    fn turns(&self) -> impl Iterator<Item = Turn> {
+        self.turns.iter().map(|word| Turn::from_word(word.load(Relaxed)))
+    }
+
+    /// Two threads may do this at once, and leave the older turn. The next look mends that.
+    fn look_at(&self, index: usize, now: Time) -> Turn {
+        let (turn, known) = (self.all[index].turn(now), &self.turns[index]);
+        if known.load(Relaxed) != turn.word() {
+            known.store(turn.word(), Relaxed);
+        }
+        turn
+    }
+
+    /// A socket may have woken one of them, which then chose another time for its next turn.
+    fn look_at_those_on(&self, core: usize, now: Time) {
+        let here = self.turns().enumerate().filter(|(_, turn)| turn.core() == core);
+        here.for_each(|(index, _)| _ = self.look_at(index, now));
+    }
+
+    /// Has a member run on this core. False if its turn is no longer the one `seen`.
+    fn give(&self, core: usize, index: usize, seen: Turn, now: Time) -> bool {
+        let member = &self.all[index];
+        let is_ours = member.claim(core, seen, now);
+        self.look_at(index, now);
+        if is_ours && seen.core() != core {
+            Cores::one(core).confine(member.thread).ok();
+        }
+        if is_ours && seen.awaits_call() {
+            (&member.bell).write_all(&1_u64.to_ne_bytes()).ok();
+        }
+        is_ours
     }
 }
 
@@ -159,16 +220,16 @@ impl Member {
     fn turn(&self, now: Time) -> Turn {
         let said = self.page.turn();
         let counts = now - said.due() < HORIZON && said.due() - now < HORIZON;
-        if counts { said.max(Turn::from_word(self.placed.load(Relaxed))) } else { Turn::NONE }
+        let latest = said.max(Turn::from_word(self.placed.load(Relaxed)));
+        if counts && latest != Turn::NONE { latest.awaiting_call(said.awaits_call()) } else { Turn::NONE }
     }
 
-    /// Does nothing if its turn is no longer the one `seen`.
-    fn move_to(&self, core: usize, seen: Turn, now: Time) {
+    /// Keeps the other cores off it for a while. To move a thread whose core stands still, one must wait for that core. So the
+    /// while grows with the thread's lateness, or soon all would be waiting.
+    fn claim(&self, core: usize, seen: Turn, now: Time) -> bool {
         let settles_in = SETTLES_IN.max((now - self.page.turn().due()) / 2);
         let (before, placed) = (self.placed.load(Relaxed), Turn::new(now + settles_in, core).word());
-        if self.turn(now) == seen && self.placed.compare_exchange(before, placed, Relaxed, Relaxed).is_ok() {
-            Cores::one(core).confine(self.thread).ok();
-        }
+        self.turn(now) == seen && self.placed.compare_exchange(before, placed, Relaxed, Relaxed).is_ok()
     }
 }
 

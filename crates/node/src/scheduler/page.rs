@@ -15,10 +15,14 @@ use super::tick::LONGEST;
 use crate::sys::shared::{Access, Shared};
 
 /// Builds with different layouts do not meet.
-pub const LAYOUT: u8 = 1;
+pub const LAYOUT: u8 = 2;
+/// A thread wakes by itself this long after its turn was due. The scheduler may have gone, or other programs may leave no core idle.
+pub const LONGEST_WAIT_FOR_CALL: Duration = Duration::from_millis(8);
 const WORDS: usize = 512;
 const WORDS_PER_LINE: usize = 8;
 const CORE_BITS: u32 = 12;
+const AWAITS_CALL: u64 = 1 << CORE_BITS;
+const DUE_SHIFT: u32 = CORE_BITS + 1;
 
 /// When a thread wants a core, and which it is on. Turns are ordered by their time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,8 +33,17 @@ impl Turn {
     pub const NONE: Self = Self(u64::MAX);
 
     pub fn new(due: Time, core: usize) -> Self {
-        let due_us = (due.as_nanos() / 1000).min(u64::MAX >> CORE_BITS);
-        Self((due_us << CORE_BITS) | (core as u64 % (1 << CORE_BITS)))
+        let due_us = (due.as_nanos() / 1000).min(u64::MAX >> DUE_SHIFT);
+        Self((due_us << DUE_SHIFT) | (core as u64 % (1 << CORE_BITS)))
+    }
+
+    /// The same turn, of a thread that sleeps until it is called, or else has a timer of its own.
+    pub fn awaiting_call(self, awaits: bool) -> Self {
+        Self(self.0 & !AWAITS_CALL | if awaits { AWAITS_CALL } else { 0 })
+    }
+
+    pub fn awaits_call(self) -> bool {
+        self.0 & AWAITS_CALL != 0
     }
 
     pub fn from_word(word: u64) -> Self {
@@ -42,7 +55,7 @@ impl Turn {
     }
 
     pub fn due(self) -> Time {
-        Time::from_nanos((self.0 >> CORE_BITS) * 1000)
+        Time::from_nanos((self.0 >> DUE_SHIFT) * 1000)
     }
 
     pub fn core(self) -> usize {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-use super::page::Turn;
+use super::page::{LONGEST_WAIT_FOR_CALL, Turn};
 
 /// A thread leaves a warm cache behind, so an idle core takes it only once it is this late.
 const LATE: Duration = Duration::from_micros(200);
@@ -21,17 +21,27 @@ pub enum Look {
     NoTraffic,
 }
 
-/// What an idle core should do.
-pub fn overdue_elsewhere(turns: impl Iterator<Item = Turn>, core: usize, now: Time) -> Look {
-    let (mut oldest, mut has_own) = ((Turn::NONE, 0), false);
+/// What an idle core should do. It takes the thread that has waited longest, and prefers its own by [`LATE`].
+pub fn next_for(turns: impl Iterator<Item = Turn>, core: usize, now: Time) -> Look {
+    let (mut oldest, mut is_taken) = ((Turn::NONE, 0), false);
+    let mut oldest_own = oldest;
     for (index, turn) in turns.enumerate() {
-        has_own |= turn.core() == core && turn.due() <= now + SOON;
-        oldest = oldest.min((turn, index));
+        if turn.core() != core {
+            oldest = oldest.min((turn, index));
+        } else if turn.awaits_call() {
+            oldest_own = oldest_own.min((turn, index));
+        } else {
+            // Its timer is about to wake it here.
+            is_taken |= turn.due() <= now + SOON;
+            oldest = oldest.min((turn, index));
+        }
     }
-    match oldest {
-        (Turn::NONE, _) => Look::NoTraffic,
-        (turn, index) if !has_own && now - turn.due() >= LATE => Look::Overdue(index, turn),
-        _ => Look::Nothing,
+    let (here_at, elsewhere_at) = (oldest_own.0.due(), oldest.0.due() + LATE);
+    let (turn, index) = if here_at <= elsewhere_at { oldest_own } else { oldest };
+    match turn {
+        Turn::NONE => Look::NoTraffic,
+        _ if is_taken || now < here_at.min(elsewhere_at) => Look::Nothing,
+        _ => Look::Overdue(index, turn),
     }
 }
 
@@ -53,6 +63,10 @@ impl Queues {
         self.cores.iter().for_each(|&core| self.oldest[core] = Some((Turn::new(now, core), usize::MAX)));
         for (index, turn) in turns.enumerate().filter(|&(_, turn)| turn != Turn::NONE) {
             has_traffic = true;
+            // The next core that is free will call it.
+            if turn.awaits_call() && now < turn.due() + LONGEST_WAIT_FOR_CALL {
+                continue;
+            }
             if let Some(Some(oldest)) = self.oldest.get_mut(turn.core()) {
                 *oldest = (turn, index).min(*oldest);
             }
@@ -86,14 +100,14 @@ mod tests {
 
     #[test]
     fn an_idle_core_takes_the_latest_thread_unless_one_of_its_own_is_due() {
-        let taken = |threads| match overdue_elsewhere(turns(threads), 0, NOW) {
+        let taken = |threads| match next_for(turns(threads), 0, NOW) {
             Look::Overdue(index, _) => Some(index),
             Look::Nothing | Look::NoTraffic => None,
         };
         assert_eq!(taken(&[(1, 300), (2, 900), (0, -2000)]), Some(1));
         assert_eq!(taken(&[(1, 300), (2, 900), (0, -50)]), None);
         assert_eq!(taken(&[(1, 100)]), None);
-        assert_eq!(overdue_elsewhere([Turn::NONE].into_iter(), 0, NOW), Look::NoTraffic);
+        assert_eq!(next_for([Turn::NONE].into_iter(), 0, NOW), Look::NoTraffic);
     }
 
     #[test]

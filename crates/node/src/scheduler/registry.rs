@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::Pid;
@@ -34,7 +35,7 @@ pub struct Registry {
     events: Epoll,
     connections: Vec<Connection>,
     accepted: u64,
-    pollers: Vec<Sender<Members>>,
+    pollers: Vec<Sender<Arc<Members>>>,
 }
 
 struct Connection {
@@ -46,31 +47,31 @@ struct Connection {
 
 impl Registry {
     /// The `pollers` are sent each new list of members.
-    pub fn new(common: Arc<Common>, listener: Socket, pollers: Vec<Sender<Members>>) -> io::Result<Self> {
+    pub fn new(common: Arc<Common>, listener: Socket, pollers: Vec<Sender<Arc<Members>>>) -> io::Result<Self> {
         let events = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         events.add(&listener, EpollEvent::new(EpollFlags::EPOLLIN, LISTENER))?;
         Ok(Self { common, listener, events, connections: Vec::new(), accepted: 0, pollers })
     }
 
     pub fn run(mut self) {
-        let (mut tick, mut members) = (Tick::new(sys::now()), Members::default());
+        let (mut tick, mut members) = (Tick::new(sys::now()), Arc::<Members>::default());
         let (mut queues, mut wait) = (Queues::new(self.common.cores.list()), REST);
         while !self.common.is_stopped.load(Relaxed) {
             let before = tick.length();
             let has_changed = self.follow_connections(wait);
             if has_changed {
-                members = self.connections.iter().filter_map(|it| it.member.clone()).collect();
+                members = Members::new(self.connections.iter().filter_map(|it| it.member.clone()).collect()).into();
                 self.pollers.iter().for_each(|poller| _ = poller.send(members.clone()));
             }
             let now = sys::now();
-            let has_traffic = queues.count(members.iter().map(|member| member.turn(now)), now);
+            let has_traffic = queues.count((0..members.all.len()).map(|index| members.look_at(index, now)), now);
             while let Some((index, turn, core)) = queues.even_out() {
-                members[index].move_to(core, turn, now);
+                members.give(core, index, turn, now);
             }
             let cores = self.common.cores.list().len() as u32;
             tick.measure(now, has_traffic.then(|| self.common.polled() / cores));
             if has_changed || tick.length() != before {
-                members.iter().for_each(|member| member.page.set_tick(match ferry_protocol::knob!("X_TICK", 0) { 0 => tick.length(), _ if tick.length().is_zero() => tick.length(), us => Duration::from_micros(us.into()) }));
+                members.all.iter().for_each(|member| member.page.set_tick(match ferry_protocol::knob!("X_TICK", 0) { 0 => tick.length(), _ if tick.length().is_zero() => tick.length(), us => Duration::from_micros(us.into()) }));
             }
             if tick.length() != before {
                 debug!(tick = ?tick.length(), "the tick has changed");
@@ -125,7 +126,9 @@ fn join(socket: &Socket, core: &Cores) -> Result<Arc<Member>> {
     let thread = Pid::from_raw(i32::from_ne_bytes(bytes[..].try_into()?));
     let process = getsockopt(socket, sockopt::PeerCredentials)?.pid();
     ensure!(Path::new(&format!("/proc/{process}/task/{thread}")).exists(), "not its own thread");
-    let page = Page::map(files.first().context("no page")?, thread)?;
+    let [page, bell] = <[_; 2]>::try_from(files).ok().context("no page and bell")?;
+    let page = Page::map(&page, thread)?;
+    fcntl(&bell, FcntlArg::F_SETFL(OFlag::O_NONBLOCK))?;
     core.confine(thread)?;
-    Ok(Arc::new(Member { thread, page, placed: 0.into() }))
+    Ok(Arc::new(Member { thread, page, bell: bell.into(), placed: 0.into() }))
 }

@@ -60,7 +60,7 @@ fn a_process_cannot_hand_over_another_ones_thread() {
 #[test]
 fn a_thread_that_was_stopped_or_has_ended_is_not_moved_about() {
     let (thread, now, ms) = (nix::unistd::gettid(), sys::now(), Duration::from_millis);
-    let member = Member { thread, page: Page::create(thread).unwrap().0, placed: 0.into() };
+    let member = Member { thread, page: Page::create(thread).unwrap().0, bell: tempfile::tempfile().unwrap(), placed: 0.into() };
     member.page.set_turn(Turn::new(now, 0));
     member.placed.store(Turn::new(now + ms(199), 1).word(), Relaxed);
     assert_eq!([member.turn(now + ms(9)).core(), member.turn(now + ms(200)).core()], [1, Turn::NONE.core()]);
