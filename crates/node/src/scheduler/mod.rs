@@ -39,7 +39,7 @@ use tracing::info;
 
 pub use self::client::Client;
 use self::page::{Page, Turn};
-use self::queues::Look;
+use self::queues::{LATE, Look};
 use self::registry::Registry;
 use crate::cores::{Cores, THIS_THREAD};
 use crate::{BadInput, sys};
@@ -154,7 +154,12 @@ impl Common {
             members = lists.try_iter().last().unwrap_or(members);
             match queues::next_for(members.turns(), core, now) {
                 Look::Overdue(index, turn) => {
+                    let said = members.all[index].page.turn();
                     if members.give(core, index, turn, now) {
+                        // As a rule it has had its turn by now. If not, a second thread would only queue behind it.
+                        while members.all[index].page.turn() == said && sys::now() < now + LATE {
+                            thread::yield_now();
+                        }
                         (called, idle_from) = (Some(index), None);
                     }
                     continue;

@@ -7,7 +7,7 @@ use ferry_wire::Time;
 use super::page::{LONGEST_WAIT_FOR_CALL, Turn};
 
 /// A thread leaves a warm cache behind, so an idle core takes it only once it is this late.
-const LATE: Duration = Duration::from_micros(200);
+pub const LATE: Duration = Duration::from_micros(200);
 /// A core is not idle if one of its own threads is due this soon.
 const SOON: Duration = Duration::from_micros(100);
 /// When no core is idle, a thread goes to one whose own have waited this much less. Otherwise a few would bear the whole shortage.
