@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use ferry_wire::{SwitchId, Time};
 
+use crate::moderation::next_multiple;
 use crate::timing::Timing;
 
 /// The gap is this many times the queueing delay.
@@ -58,6 +59,18 @@ pub fn next_flush(
     let latest = flushed_at.as_nanos() + period;
     let due = Time::from_nanos(latest - (latest + offset) % period);
     due..=due
+}
+
+/// The same for a link with no ring, while its switch keeps to [the host's tick](crate::moderation). None if it sends in each turn.
+///
+/// Even a datagram that shares its trip through the kernel must be sealed, opened and acknowledged. So such a link sends on every
+/// other tick, if its packets may wait that long. Half of the switches take the even ticks, so that each tick has the same work.
+pub fn every_other_tick(flushed_at: Time, switch: SwitchId, timing: &Timing) -> Option<RangeInclusive<Time>> {
+    let period = timing.tick * 2;
+    (timing.is_large && !period.is_zero() && period <= timing.crowded_linger).then(|| {
+        let due = next_multiple(flushed_at, period, timing.tick * u32::from(switch.0 % 2));
+        due..=due
+    })
 }
 
 #[derive(Clone, Default)]
@@ -202,6 +215,17 @@ mod tests {
         };
         assert!((0..200).all(|switch| moments(switch).len() == 2));
         assert_eq!(BTreeSet::from_iter((0..200).flat_map(moments)).len(), 400);
+    }
+
+    #[test]
+    fn on_a_crowded_host_half_of_the_switches_send_on_each_tick_unless_the_linger_is_set_shorter() {
+        let ms = Duration::from_millis;
+        let due_ms = |(switch, linger)| {
+            let timing = Timing { tick: ms(8), ..large_tier(linger) };
+            let due = every_other_tick(Time::ZERO + ms(17), SwitchId(switch), &timing)?;
+            Some((*due.end() - Time::ZERO).as_millis())
+        };
+        assert_eq!([(0, None), (1, None), (0, Some(ms(8)))].map(due_ms), [Some(32), Some(24), None]);
     }
 
     #[test]

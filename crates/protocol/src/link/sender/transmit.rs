@@ -7,7 +7,7 @@ use ferry_wire::datagram::{BASE_PAYLOAD_BYTES, HEADER_BYTES, Header, MAX_PACKETS
 use ferry_wire::{Peer, Time};
 
 use super::{Link, Turn};
-use crate::link::batching::{next_flush, wrapping_us};
+use crate::link::batching::{every_other_tick, next_flush, wrapping_us};
 use crate::timing::Timing;
 
 /// A worker that has been silent for less than this may only be far away, and its packets must not wait.
@@ -45,7 +45,10 @@ impl Link {
         if turn.now >= self.retransmit_at.min(self.one_more_at(turn.timing)).max(self.next_at()) {
             self.retransmit(to, turn);
         }
-        let flush = next_flush(self.flushed_at, turn.gap.max(self.asked_gap), self.first.switch, turn.timing);
+        let (switch, gap) = (self.first.switch, turn.gap.max(self.asked_gap));
+        let flush = every_other_tick(self.flushed_at, switch, turn.timing)
+            .filter(|_| self.ring.is_none())
+            .unwrap_or_else(|| next_flush(self.flushed_at, gap, switch, turn.timing));
         let is_due = turn.now >= *flush.start();
         if is_due && self.is_ready(turn.now, turn.timing) {
             self.close();

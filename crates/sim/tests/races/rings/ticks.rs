@@ -81,3 +81,57 @@ fn an_overloaded_worker_carries_all_that_it_can_and_is_relieved_by_a_scale() {
     assert!(script.world.checker.longest_delay < ms(250), "{:?}", script.world.checker.longest_delay);
     finish(&mut script);
 }
+
+/// The same in a large tier whose links are UDP. Each of its switches has a packet in about every millisecond.
+fn crowded_by_udp() -> Script {
+    let mut setup = Setup { packet_cost: us(2), ..Setup::plain(16) };
+    (setup.config.switches, setup.config.timing.linger) = (25, Some(TICK * 2));
+    let mut script = Script::with(setup);
+    script.world.host_tick = TICK;
+    script.world.surge(Some(us(40)), &[1; 25]);
+    script.skip(ms(500)).world.checker.longest_delay = Duration::ZERO;
+    script
+}
+
+#[test]
+fn a_large_tiers_links_send_on_every_other_tick_and_may_share_datagrams_only_meanwhile() {
+    let mut script = crowded_by_udp();
+    let shares = |script: &mut Script| {
+        let switch = script.world.nodes.iter_mut().find(|node| Site::from(node.id) == SWITCHES[0]).unwrap();
+        switch.process.as_mut().unwrap().machine().shares_datagrams()
+    };
+    assert_eq!(reads(&mut script, SWITCHES[0]), 10);
+    let before = total(&script, &SWITCHES[..1], "bundles_sent_total");
+    assert_eq!(total(script.wait(TICK * 20), &SWITCHES[..1], "bundles_sent_total") - before, 10);
+    let delay = script.world.checker.longest_delay;
+    assert!(delay < TICK * 3 && shares(&mut script), "{delay:?}");
+    script.world.host_tick = Duration::ZERO;
+    assert!(reads(&mut script, SWITCHES[0]) > 25 && !shares(&mut script));
+    finish(&mut script);
+}
+
+#[test]
+fn a_scale_by_udp_aborts_nothing_and_keeps_within_the_pause_while_the_tick_changes() {
+    let mut script = crowded_by_udp();
+    for instances in [3, 1] {
+        script.begin(Goal::Scale(instances));
+        for tick_ms in [8, 2, 8, 4, 0, 8].repeat(5) {
+            script.wait(ms(35)).world.host_tick = ms(tick_ms);
+        }
+        assert_eq!(script.serving().len(), usize::from(instances));
+    }
+    assert!(!script.reached(Branch::AbortedAtDeadline));
+    assert!(script.world.checker.longest_delay < ms(50), "{:?}", script.world.checker.longest_delay);
+    finish(&mut script);
+}
+
+#[test]
+fn either_party_may_die_in_the_pause_of_a_move_by_udp() {
+    for (cue, victim) in [(Cue::Held, B), (Cue::Released, A)] {
+        let mut script = crowded_by_udp();
+        script.world.surge(Some(us(500)), &[1; 25]);
+        script.at(cue, victim, Harm::Crash, FOR_GOOD).grow().wait(s(6));
+        assert!((0..16).all(|slot| matches!(script.servers(slot)[..], [owner] if owner != victim)));
+        finish(&mut script);
+    }
+}
