@@ -35,9 +35,12 @@ pub struct Client {
     joined: Option<Joined>,
     /// Until then nothing is handed over.
     retry_at: Time,
-    /// When it last handed something over, and since when the queue has not been seen empty.
-    handed_at: Time,
+    /// By when all that is to share datagrams should have left, and since when the queue has not been seen empty.
+    left_by: Time,
     unread_since: Time,
+    /// Whether this turn's bundles are worth handing over, and whether earlier ones may still be on their way.
+    is_light: bool,
+    could_overtake: bool,
     /// This turn's datagrams, and where each one that carries them to the multiplexer ends.
     bytes: Vec<u8>,
     ends: Vec<usize>,
@@ -63,7 +66,9 @@ impl Client {
             source,
             joined: join(name, source).ok(),
             retry_at: Time::ZERO,
-            handed_at: Time::ZERO,
+            left_by: Time::ZERO,
+            is_light: false,
+            could_overtake: false,
             unread_since: Time::NEVER,
             bytes: Vec::new(),
             ends: Vec::new(),
@@ -100,32 +105,33 @@ impl Client {
         taken
     }
 
-    /// Whether to hand over the datagrams of this turn, which are of these sizes.
-    pub fn takes(&mut self, now: Time, datagrams: impl Iterator<Item = (SocketAddr, usize)>) -> bool {
-        if now < self.retry_at {
-            return false;
-        }
-        let Some(joined) = &self.joined else {
-            // It takes a moment to be given a thread, which `PATIENCE` does not allow for.
-            (self.joined, self.retry_at) = (join(&self.name, self.source).ok(), now + RETRY_AFTER);
-            return false;
-        };
+    /// Decides what becomes of this turn's datagrams, which are of these sizes. There are none if the switch shares none.
+    pub fn begin_turn(&mut self, now: Time, datagrams: impl Iterator<Item = (SocketAddr, usize)>) {
         let (mut links, mut bytes, mut last) = (0, 0, None);
         for (to, length) in datagrams {
             links += usize::from(last.replace(to) != Some(to));
             bytes += length;
         }
-        let is_light = bytes <= joined.most_bytes_per_turn.min(links * MOST_BYTES_PER_LINK);
-        self.handed_at = if is_light && links > 0 { now } else { self.handed_at };
-        is_light || self.unread_since <= now || now - self.handed_at < LEAVES_WITHIN
+        if self.joined.is_none() && links > 0 && now >= self.retry_at {
+            // It takes a moment to be given a thread, which `PATIENCE` does not allow for.
+            (self.joined, self.retry_at) = (join(&self.name, self.source).ok(), now + RETRY_AFTER);
+        }
+        let joined = self.joined.as_ref().filter(|_| now >= self.retry_at);
+        self.could_overtake = joined.is_some() && (self.unread_since <= now || now < self.left_by);
+        self.is_light = links > 0
+            && joined.is_some_and(|it| bytes <= it.most_bytes_per_turn.min(links * MOST_BYTES_PER_LINK));
+        if self.is_light {
+            self.left_by = now + LEAVES_WITHIN;
+        }
     }
 
-    /// Adds a sealed datagram whose path carries `room` bytes. False if it is too long for the queue.
-    pub fn add(&mut self, to: SocketAddr, room: usize, parts: [&[u8]; 2]) -> bool {
+    /// Offers it a sealed bundle, which may share a datagram of `room` bytes, or none. False if that is to go directly.
+    ///
+    /// A link takes an overtaken bundle for lost. So one that has nothing to gain here still follows those before it.
+    pub fn add(&mut self, to: SocketAddr, room: impl FnOnce() -> Option<usize>, parts: [&[u8]; 2]) -> bool {
         let bytes = ENVELOPE_BYTES + parts[0].len() + parts[1].len();
-        if bytes > DATAGRAM_BYTES {
-            return false;
-        }
+        let room = self.is_light.then(room).flatten().or(self.could_overtake.then_some(0));
+        let Some(room) = room.filter(|_| bytes <= DATAGRAM_BYTES) else { return false };
         if self.bytes.len() - self.ends.last().unwrap_or(&0) + bytes > DATAGRAM_BYTES {
             self.ends.push(self.bytes.len());
         }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! handed over = envelope, sealed datagram, envelope, sealed datagram, ...
-//! envelope    = is IPv4 (1) | address (16) | port (2) | the longest datagram for that path (2) | length (2)
+//! envelope    = is IPv4 (1) | address (16) | port (2) | the longest datagram that it may share (2) | length (2)
 //! multiplexed = 0xFD (1) | length (2) | sealed datagram | length (2) | sealed datagram | ... | zeros
 //! ```
 //!
@@ -28,7 +28,7 @@ struct Envelope {
     length: U16,
 }
 
-/// Appends a sealed datagram whose header and payload lie apart. Its path carries datagrams of `room` bytes.
+/// Appends a sealed datagram whose header and payload lie apart. It may share one of `room` bytes.
 pub fn hand_over(out: &mut Vec<u8>, to: SocketAddr, room: usize, [header, payload]: [&[u8]; 2]) {
     let address = match to.ip() {
         IpAddr::V4(address) => address.to_ipv6_mapped(),
@@ -69,15 +69,15 @@ pub struct Stream {
 impl Stream {
     pub fn add(&mut self, room: usize, sealed: &[u8]) {
         let bytes = LENGTH_BYTES + sealed.len();
-        if self.bytes.len() + bytes > self.limit {
+        if self.bytes.len() + bytes > self.limit || bytes >= room {
             // The kernel takes datagrams of one size in a single trip (GSO and GRO).
             if self.limit - self.bytes.len() <= room / 4 {
                 self.bytes.resize(self.limit, 0);
             }
             self.starts.push(self.bytes.len());
             self.limit = self.bytes.len() + room;
-            // One that fills its path goes as it is.
-            if 1 + bytes > room {
+            // One that leaves no room for others goes as it is.
+            if bytes >= room {
                 self.bytes.extend_from_slice(sealed);
                 self.limit = self.bytes.len();
                 return;

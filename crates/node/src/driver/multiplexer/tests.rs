@@ -95,9 +95,9 @@ fn next(worker: &UdpSocket) -> Vec<String> {
 fn turn(client: &mut Client, now: Time, datagrams: &[(SocketAddr, &str)]) -> Vec<String> {
     let taken_back = client.take_back(now, &mut Inbox::new().unwrap());
     let mut own = Vec::from_iter(taken_back.iter().map(|(_, it)| String::from_utf8(it.to_vec()).unwrap()));
-    let takes = client.takes(now, datagrams.iter().map(|&(to, text)| (to, text.len())));
-    let left =
-        datagrams.iter().filter(|&&(to, text)| !(takes && client.add(to, ROOM, [&[], text.as_bytes()])));
+    client.begin_turn(now, datagrams.iter().map(|&(to, text)| (to, text.len())));
+    let room = |text| (text != "retransmit").then_some(ROOM);
+    let left = datagrams.iter().filter(|&&(to, text)| !client.add(to, || room(text), [&[], text.as_bytes()]));
     own.extend(left.map(|&(_, text)| text.to_owned()));
     client.flush(now);
     own
@@ -156,6 +156,18 @@ fn heavy_links_go_directly_but_do_not_overtake_what_was_handed_over() {
     assert_eq!(turn(&mut switch, ms(24), &heavy).len(), 0);
     while host.group.pass() {}
     assert_eq!(turn(&mut switch, ms(32), &heavy).len(), 5);
+}
+
+#[test]
+fn a_retransmit_has_a_datagram_of_its_own_and_overtakes_nothing() {
+    let (mut host, (worker, to)) = (Host::new("retransmit"), worker());
+    let mut switch = host.switch();
+    assert_eq!(turn(&mut switch, ms(8), &[(to, "retransmit")]), ["retransmit"]);
+    for (now, text) in [(ms(16), "before"), (ms(17), "retransmit"), (ms(18), "after")] {
+        assert!(turn(&mut switch, now, &[(to, text)]).is_empty());
+    }
+    host.group.pass();
+    assert_eq!([(); 3].map(|()| next(&worker)), [["before"], ["retransmit"], ["after"]]);
 }
 
 #[test]
