@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-use crate::timing::{STALL, Timing};
+use crate::timing::{STALL, Timing, before};
 
 /// It grows by this part of what arrives.
 const GROWTH: u64 = 16;
@@ -23,7 +23,7 @@ const KEPT_GAPS: usize = 4096;
 const EARLIEST_PROBE: Duration = Duration::from_millis(10);
 /// A full window that has drawn no echo for two round trips and this long lets one more datagram go.
 const ONE_MORE_AFTER: Duration = Duration::from_millis(5);
-/// A turn that comes this late may still send all that fell due.
+/// A turn that comes this late may still send all that fell due. So may one that has waited for the host's tick.
 const SLACK: Duration = Duration::from_micros(100);
 
 pub struct Window {
@@ -101,11 +101,7 @@ impl Window {
             self.bounding.get_or_insert((mark, now));
             // Somewhat faster than a window in a round trip, or it could not be filled.
             let gap = self.round_trip.mul_f64(0.8 * bytes as f64 / self.bytes as f64);
-            let since = if now - self.next_at > SLACK {
-                Time::ZERO + (now - Time::ZERO).saturating_sub(SLACK)
-            } else {
-                self.next_at
-            };
+            let since = self.next_at.max(before(now, SLACK + timing.tick));
             (self.spent_at, self.next_at) = (now, since + gap);
         }
     }
@@ -160,8 +156,8 @@ impl Window {
     /// If this mark was reported missing, it was only late, and no sign of a full queue. What its gap cost the window is
     /// given back, and later losses are set against it, so that only those count that never come. True if it was.
     pub fn handle_late(&mut self, mark: u64, datagram_bytes: usize, timing: &Timing) -> bool {
-        let before = self.gaps.partition_point(|gap| gap.marks.start < mark);
-        if let Some(gap) = self.gaps.range_mut(..before).next_back().filter(|gap| mark <= gap.marks.end) {
+        let earlier = self.gaps.partition_point(|gap| gap.marks.start < mark);
+        if let Some(gap) = self.gaps.range_mut(..earlier).next_back().filter(|gap| mark <= gap.marks.end) {
             let bytes = gap.bytes.min(datagram_bytes as u64);
             gap.bytes -= bytes;
             self.late_bytes = (self.late_bytes + bytes).min(timing.window_bytes / 4);
@@ -182,6 +178,22 @@ mod tests {
     use super::*;
 
     const DATAGRAM: u64 = 1400;
+
+    #[test]
+    fn a_switch_that_keeps_to_a_tick_sends_a_ticks_worth_of_a_cut_window_in_each_turn() {
+        let timing = Timing::new(&RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
+        let datagrams = [0, 8].map(|tick_ms| {
+            let timing = Timing { tick: Duration::from_millis(tick_ms), ..timing };
+            let (now, round_trip) = (Time::ZERO + Duration::from_secs(1), Duration::from_millis(10));
+            let mut window = Window { bytes: 50 * DATAGRAM, round_trip, ..Window::new() };
+            let spend = |&mark: &u64| {
+                window.spend(now, DATAGRAM as usize, mark, false, &timing);
+                window.next_at > now
+            };
+            (1..100).find(spend)
+        });
+        assert_eq!(datagrams, [Some(1), Some(51)]);
+    }
 
     #[test]
     fn heavy_loss_halves_the_window_once_for_all_that_was_on_its_way() {
