@@ -126,3 +126,8 @@ Two things are ours to look into, and neither has been traced:
 
 - **A scale crawls on such a network.** Of the 346 aborts, 240 were for a next hop that had not answered in time, which slows the whole operation's pace. The old build released without the answer, settled in 3 s, and reordered packets.
 - **A few links were seconds behind with no operation running.** In the second run that was two switches and two workers, for 6.5 s, though no probe took over 0.55 s.
+
+## Tracing those failures
+
+**The question.** Why does the tier shed on this network while its workers have time to spare, and why do single links fall seconds behind? On one machine neither happens, since a datagram costs the network nothing there.
+An eighth of the tier, with all 200 switches, gives each instance and each host the same datagrams. It runs first, with ad4df48b beside it, and the whole tier only for what that does not show.
