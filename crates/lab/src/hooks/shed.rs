@@ -27,7 +27,7 @@ impl Shed {
         for stamp in packets.filter_map(Stamp::find) {
             if let Some((_, notice)) = self.notices.get_mut(stamp.shard as usize) {
                 notice.serials.push(stamp.serial);
-                self.due = self.due.min(now + LINGER);
+                self.due = self.due.min(now + LINGER * ferry_protocol::knob!("FX_NOTICE", 1) as u32);
             }
         }
     }

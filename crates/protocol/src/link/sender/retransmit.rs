@@ -27,7 +27,9 @@ impl Link {
             datagram_bytes,
             timing,
         );
+        crate::fx::add("missed", 1);
         if is_heavy {
+            crate::fx::add("halved", 1);
             self.fitness.note(LinkFault::Lossy);
         }
         let is_missed = |mark: u64| mark > after && mark - after <= marks.into();

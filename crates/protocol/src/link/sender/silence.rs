@@ -11,7 +11,7 @@ use crate::link::fitness::LONGEST_BACKLOG;
 use crate::timing::{STALL, Timing};
 
 /// How soon a probe follows the last datagram before a lull, since nothing else would show that it was lost.
-const TAIL_PROBE_AFTER: Duration = Duration::from_millis(20);
+fn tail() -> Duration { Duration::from_millis(crate::knob!("FX_TAIL", 20)) }
 
 impl Link {
     /// Asks a worker for an ack, if it owes one or must show that it lives, and returns when to do so next.
@@ -26,6 +26,7 @@ impl Link {
         }
         if !is_owed || turn.now >= self.probe_at(turn.now, turn.timing) {
             self.probed_at = turn.now;
+            crate::fx::add(if is_owed { "probes" } else { "silent" }, 1);
             // It takes a mark of its own, so that an ack of it shows that all before it has had its chance.
             self.advance_mark(1, turn);
             let header = self.header(turn);
@@ -41,7 +42,7 @@ impl Link {
         let usual = self.quiet_since.max(self.probed_at) + wait;
         // Each bundle asks for an ack too. On crowded hosts acks are often late, and probes would crowd them further.
         let usual =
-            if timing.is_large && !is_early { usual.max(self.flushed_at + TAIL_PROBE_AFTER) } else { usual };
+            if timing.is_large && !is_early { usual.max(self.flushed_at + tail()) } else { usual };
         // In a large tier the usual wait is over 64 ms, because acks are gathered for that long.
         // A link that has come to doubt its owner sends nothing more either, until a probe is answered.
         let is_tail = self.probed_at < self.flushed_at
@@ -52,7 +53,7 @@ impl Link {
     /// An overloaded worker's next ack may be due before a probe could reach it. That probe would only draw a second one,
     /// so it waits for the first.
     fn tail_probe_at(&self, timing: &Timing) -> Time {
-        let at = self.flushed_at + TAIL_PROBE_AFTER;
+        let at = self.flushed_at + tail();
         let is_ack_sooner = self.quiet_since + timing.busy_ack_delay <= at;
         if timing.is_large && self.admission.is_overloaded() && is_ack_sooner {
             at + timing.busy_ack_delay

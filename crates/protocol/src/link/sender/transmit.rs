@@ -21,6 +21,13 @@ impl Link {
             return self.gathers_until;
         }
         self.gathers_until = Time::ZERO;
+        if turn.now >= self.fx_at {
+            self.fx_at = turn.now + Duration::from_millis(250);
+            let age = turn.now - self.oldest_accepted().min(self.admission.oldest());
+            if age > Duration::from_millis(200) {
+                crate::fx::line(format!("L {}>{} age={} queued={} unsent={} flight={} {} {} next={:?} catch={:?} succ={} gap={:?}/{:?}", self.first.switch.0, self.owner.worker, age.as_millis(), self.queued_packets, self.bundles.len() - self.sent, self.mark - self.arrived, self.window.fx(), self.admission.fx(turn.now), self.window.next_at - turn.now, self.catch_up.next_at - turn.now, self.succession.may_have_successor(turn.now), turn.gap, self.asked_gap));
+            }
+        }
         let wake = self.send(turn).min(self.admission.expire_held(turn.now));
         debug_assert!(self.arrived <= self.mark);
         debug_assert!(self.sent <= self.bundles.len() && self.set_aside_bytes <= self.stored_bytes);

@@ -57,6 +57,7 @@ struct Gap {
 }
 
 impl Window {
+    pub fn fx(&self) -> String { format!("cwnd={} crtt={:?}", self.bytes, self.round_trip) }
     pub fn new() -> Self {
         Self {
             bytes: u64::MAX,
