@@ -71,7 +71,7 @@ impl Fabric {
             self.add(now, me, (owner, member.applicant.address), table);
         }
         if let NodeId::Switch(me) = me {
-            self.relays.follow(me, table);
+            self.relays.follow(now, me, table);
         }
         self.due = now;
     }
@@ -194,6 +194,13 @@ impl Fabric {
     pub fn relay(&self, now: Time, to: Owner) -> Option<Relay> {
         let (relay, address) = self.relays.of(now, to, |worker| self.narrowed.contains_key(&worker))?;
         Some(Relay { address, payload_bytes: payload_bytes(self.configured_mtu, address), worker: relay })
+    }
+
+    /// See [`Machine::room_in_shared_datagram`](crate::Machine::room_in_shared_datagram).
+    #[inline]
+    pub fn room_in_shared_datagram(&self, now: Time, to: WorkerId, address: SocketAddr) -> Option<usize> {
+        let is_sound = !self.relays.is_bypassed(now, to) && !self.narrowed.contains_key(&to);
+        is_sound.then(|| payload_bytes(self.configured_mtu, address))
     }
 
     /// What the last search of the path to a worker came to.

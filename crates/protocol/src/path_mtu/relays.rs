@@ -5,7 +5,7 @@
 //! passes them on in memory. Each keeps its own seal and mark, so to a link the relay is only a part of the network.
 //!
 //! A link that is in trouble bypasses the relay for a while. Its retransmits must show what size the path carries, and the trouble
-//! may be the relay itself.
+//! may be the relay itself. For the same reasons it bypasses its host's multiplexer, which joins the bundles of many switches.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -25,22 +25,26 @@ pub struct Relay {
     pub worker: Owner,
 }
 
-/// The choices of one switch. A worker that is alone in its instance, or in a small tier, is not listed.
+/// The choices of one switch.
 #[derive(Default)]
-pub struct Relays(BTreeMap<WorkerId, Choice>);
+pub struct Relays {
+    /// A worker that is alone in its instance, or in a small tier, is not listed.
+    choices: BTreeMap<WorkerId, Choice>,
+    bypassed_until: BTreeMap<WorkerId, Time>,
+}
 
 struct Choice {
     /// The life that the table lists. A redirect may name a later one, in another process.
     incarnation: Incarnation,
     relay: WorkerId,
     address: SocketAddr,
-    bypassed_until: Time,
 }
 
 impl Relays {
     /// Different switches choose different workers, so that all have the same work.
-    pub fn follow(&mut self, me: SwitchId, table: &RoutingTable) {
-        let old = std::mem::take(&mut self.0);
+    pub fn follow(&mut self, now: Time, me: SwitchId, table: &RoutingTable) {
+        self.bypassed_until.retain(|_, &mut until| now < until);
+        self.choices.clear();
         if !Timing::new(table).is_large {
             return;
         }
@@ -53,17 +57,20 @@ impl Relays {
         for workers in processes.values().filter(|workers| workers.len() > 1) {
             let (Owner { worker: relay, .. }, address) = workers[me.index() % workers.len()];
             for &(Owner { worker, incarnation }, _) in workers {
-                let bypassed_until = old.get(&worker).map_or(Time::ZERO, |it| it.bypassed_until);
-                self.0.insert(worker, Choice { incarnation, relay, address, bypassed_until });
+                self.choices.insert(worker, Choice { incarnation, relay, address });
             }
         }
     }
 
     /// Until then this worker is sent its own bundles directly, and nobody else's.
     pub fn bypass(&mut self, worker: WorkerId, until: Time) {
-        if let Some(choice) = self.0.get_mut(&worker) {
-            choice.bypassed_until = choice.bypassed_until.max(until);
-        }
+        let bypassed_until = self.bypassed_until.entry(worker).or_default();
+        *bypassed_until = until.max(*bypassed_until);
+    }
+
+    #[inline]
+    pub fn is_bypassed(&self, now: Time, worker: WorkerId) -> bool {
+        self.bypassed_until.get(&worker).is_some_and(|&until| now < until)
     }
 
     /// This worker's relay, and its address. None if either of them is bypassed, or has a path that `is_narrow`.
@@ -73,7 +80,7 @@ impl Relays {
         to: Owner,
         is_narrow: impl Fn(WorkerId) -> bool,
     ) -> Option<(Owner, SocketAddr)> {
-        let sound = |worker| self.0.get(&worker).filter(|it| now >= it.bypassed_until && !is_narrow(worker));
+        let sound = |worker| self.choices.get(&worker).filter(|_| !self.is_bypassed(now, worker) && !is_narrow(worker));
         let own = sound(to.worker).filter(|it| it.incarnation == to.incarnation)?;
         sound(own.relay).map(|it| (Owner { worker: own.relay, incarnation: it.incarnation }, it.address))
     }
