@@ -17,6 +17,12 @@ impl Spares {
         buffer
     }
 
+    /// The place of the next that will be taken.
+    #[inline]
+    pub fn prefetch(&self) {
+        ferry_flows::prefetch::item(&self.buffers, self.buffers.len().wrapping_sub(1));
+    }
+
     pub fn put(&mut self, mut buffer: Vec<u8>) {
         if self.buffers.len() < MAX_BUFFERS {
             buffer.clear();

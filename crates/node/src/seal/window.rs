@@ -1,5 +1,7 @@
 //! Which of a sender's recent counters have been seen (RFC 6479).
 
+use ferry_flows::prefetch;
+
 use super::Rejection;
 
 const WORDS: u64 = 32;
@@ -12,6 +14,12 @@ pub(super) struct Window {
 }
 
 impl Window {
+    #[inline]
+    pub fn prefetch(&self, counter: u64) {
+        prefetch::whole(&self.highest_word);
+        prefetch::item(&self.seen, (counter / 64 % WORDS) as usize);
+    }
+
     /// Takes each counter once at most.
     pub fn admit(&mut self, counter: u64) -> Result<(), Rejection> {
         let (word, bit) = (counter / 64, 1 << (counter % 64));

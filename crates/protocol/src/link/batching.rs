@@ -55,6 +55,7 @@ pub fn next_flush(
     let period = linger >> (linger / gap).ilog2();
     // Multiples of the golden ratio spread evenly, whichever ids are in use.
     let offset = (longest * u64::from(switch.0.wrapping_mul(40_503))) >> u16::BITS;
+    let offset = if timing.tick.is_zero() { offset } else { timing.tick.as_nanos() as u64 * u64::from(switch.0 % 2) };
     let latest = flushed_at.as_nanos() + period;
     let due = Time::from_nanos(latest - (latest + offset) % period);
     due..=due
