@@ -48,6 +48,25 @@ Both were built by `make build`. The runner has 12 next hops here, and 16 at ad4
 
 40257b9b passed `harborline` five times of five on another machine, with 37 to 48 ms, 847 to 918 ns and at most 1.1 s stolen. The two runs here that had as little stolen are in those ranges. The two builds were not run in turn.
 
+## Lower rates
+
+The whole evening with only `pps` changed, on the code of c2aeeec7 and another machine of family 25. The two rates ran in turn.
+
+| Mpps asked | seed | stolen, s | verdict | ns in instance + switch + runner | bytes a flow | longest delay, moved and unmoved, ms | longest pause, ms | settled, s | shed |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 20 | 393914593 | 0.8 | pass | 494 + 278 + 266 | 179 | 54, 41 | 24 | 2.51, 2.25 | 0 |
+| 20 | 895997745 | 247.4 | invalid | 586 + 326 + 311 | 214 | 3,040, 3,025 | 85 | 2.37, 12.10 | 8,601 |
+| 20 | 557874551 | 3.4 | pass | 521 + 289 + 285 | 180 | 43, 37 | 22 | 2.24, 2.20 | 0 |
+| 20 | 630198033 | 0.6 | pass | 458 + 261 + 245 | 180 | 35, 31 | 16 | 2.30, 2.17 | 0 |
+| 20 | 533560495 | 0.5 | pass | 461 + 264 + 247 | 179 | 39, 35 | 17 | 2.24, 2.20 | 0 |
+| 22.5 | 910039750 | 0.7 | pass | 451 + 250 + 252 | 180 | 46, 37 | 20 | 2.33, 2.23 | 0 |
+| 22.5 | 328728303 | 45.2 | fail | 514 + 282 + 295 | 189 | 98, 99 | 33 | 4.01, 2.20 | 0 |
+| 22.5 | 215096172 | 1.5 | pass | 487 + 267 + 279 | 182 | 59, 56 | 31 | 2.79, 2.19 | 0 |
+| 22.5 | 553870904 | 0.4 | pass | 436 + 243 + 240 | 180 | 42, 35 | 21 | 2.38, 2.24 | 0 |
+| 22.5 | 617058845 | 0.7 | pass | 454 + 254 + 252 | 184 | 52, 46 | 23 | 2.32, 2.37 | 0 |
+
+At each rate all four runs with under 5 s stolen passed. But a lower rate does not bring the whole delay under 50 ms: three of those eight runs took 52 to 59.
+
 ## With as many next hops
 
 The shortened evening, with the number of next hops set in both runners. dd7bb4eb had a stale profile.
