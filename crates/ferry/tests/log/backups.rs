@@ -27,7 +27,7 @@ const DIGEST_BYTES: usize = 32;
 const EARLY: [&str; 2] = ["1-ed2725e", "1-b04e135"];
 
 /// The last format that has been released.
-const RELEASED: u8 = 8;
+const RELEASED: u8 = 9;
 
 fn layouts() -> impl Iterator<Item = String> {
     EARLY.map(String::from).into_iter().chain((1..=RELEASED).map(|format| format.to_string()))

@@ -21,7 +21,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 /// The last format that has been released.
-const RELEASED: u8 = 8;
+const RELEASED: u8 = 9;
 
 /// A type that is encoded by itself, and not only as part of another.
 struct Root {
