@@ -26,4 +26,4 @@ A worker compares the last six bytes of each packet of over 576 bytes, twice. Th
 ## Tests
 
 - `no_fragment_leaves_larger_than_those_that_came` in `crates/ferry/tests/commands/offload.rs`
-- `fragments_keep_their_size_once_every_worker_reads_trailers_and_no_trailer_leaves` in `crates/protocol/tests/rules/hand_overs.rs`
+- `fragments_keep_their_size_and_no_trailer_leaves` in `crates/protocol/tests/rules/hand_overs.rs`

@@ -41,4 +41,3 @@ While format 8 is active there is no list, and for about two seconds after the f
 - `an_address_that_is_given_to_a_tenant_counts_as_shared_while_it_has_anothers_flows` in `crates/protocol/tests/rules/hand_overs.rs`
 - `an_address_that_is_handed_over_counts_as_shared_until_the_last_holders_udp_has_ended` in `crates/sim/tests/races/tenants.rs`
 - `it_ceases_to_once_that_flows_owner_has_died` in `crates/sim/tests/races/tenants.rs`
-- `an_address_that_was_handed_over_before_the_upgrade_is_found_after_it` in `crates/sim/tests/races/tenants.rs`

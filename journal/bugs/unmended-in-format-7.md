@@ -19,6 +19,6 @@ What format 7 never stored cannot be brought back. A range that changed hands be
 
 ## Tests
 - `the_disks_of_every_release_open_and_the_tier_comes_back_at_its_size` in `crates/ferry/tests/commands/upgrade.rs`
-- `the_log_of_a_tier_of_format_7_is_not_migrated_while_one_of_its_nodes_runs` in `crates/ferry/tests/commands/upgrade.rs`
+- `the_log_of_a_tier_of_format_8_is_not_migrated_while_one_of_its_nodes_runs` in `crates/ferry/tests/commands/upgrade.rs`
 - `a_roll_to_another_format_is_refused_before_anything_is_drained` in `crates/ferry/tests/commands/upkeep.rs`
 - `a_backup_of_format_7_keeps_its_removed_routes` in `crates/protocol/tests/rules/hand_overs.rs`

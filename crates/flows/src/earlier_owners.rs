@@ -1,7 +1,6 @@
 //! Which of a slot's earlier owners [may still send](ferry_wire::fenced) from their old ports, and since when the slot has not been
 //! [clean](ferry_wire::port_orders).
 
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::port_orders::DeathsSinceClean;
 use ferry_wire::table::{PORT_ORDERS, RoutingTable};
 use ferry_wire::{Epoch, SlotId};
@@ -16,7 +15,7 @@ pub struct EarlierOwners {
     /// The same as it was under each such owner.
     may_send: HashMap<SlotId, Vec<u8>>,
     since_clean: DeathsSinceClean,
-    /// False before format 9, and while some slot has too few ports.
+    /// False while some slot has too few ports.
     can_be_clean: bool,
 }
 
@@ -73,7 +72,7 @@ impl Policy {
             deaths: table.deaths.clone(),
             may_send,
             since_clean: table.deaths_since_clean.clone(),
-            can_be_clean: table.format >= FORMAT_9 && !table.has_too_few_ports(),
+            can_be_clean: !table.has_too_few_ports(),
         };
         // Until the slots are dealt out, the table does not say whether an earlier tier had them.
         let is_undealt = table.slots.iter().all(|it| it.epoch == Epoch(0));

@@ -12,7 +12,7 @@
 use std::hash::Hasher;
 use std::net::IpAddr;
 
-use ferry_wire::format::{FIRST_TAGGED, FORMAT_9};
+use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::{Protocol, icmp, ip, ipv4, trailer, udp};
 use ferry_wire::table::RoutingTable;
@@ -112,11 +112,6 @@ impl Policy {
         {
             add_checksum(ip, payload);
         }
-    }
-
-    /// Whether every worker reads [trailers](trailer).
-    pub fn has_trailers(&self) -> bool {
-        self.format >= FORMAT_9
     }
 
     /// Whether a reassembled packet could have another tenant's bytes, with no checksum to show it.

@@ -10,7 +10,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::config::{Connectionless, ServicePort};
-use ferry_wire::format::FORMAT_9;
 use serde::{Deserialize, Serialize};
 
 use crate::Policy;
@@ -58,7 +57,6 @@ impl Quarantine {
     /// For a slot whose clock starts now.
     pub fn of_successor(longest: Connectionless, order_unused_for: Duration, policy: &Policy) -> Self {
         let hold_down = Duration::from_nanos(policy.waits.hold_down_ns);
-        let longest = if policy.format < FORMAT_9 { longest.of_format_8(hold_down) } else { longest };
         let timeouts = idle_timeouts(Duration::ZERO, longest);
         Self {
             timeouts,
@@ -113,14 +111,6 @@ impl Quarantine {
     pub fn hold_down_successors_port(&mut self, until: Deadline) {
         self.successors_port_held_down =
             std::cmp::max_by_key(self.successors_port_held_down, until, |it| it.as_ns());
-    }
-
-    /// A worker of format 8 gives lookups longer lives. The slot may come from one at any time while that format is active.
-    pub fn allow_for_format_8(&mut self, now_ns: u64, policy: &Policy) {
-        if policy.format < FORMAT_9 {
-            let lasts_ns = self.timeout_ns(Class::Udp, policy).max(policy.waits.hold_down_ns);
-            self.hold_down_successors_port(Deadline::after(now_ns, lasts_ns));
-        }
     }
 
     pub fn holds_down_successors_port(&self, now_ns: u64) -> bool {

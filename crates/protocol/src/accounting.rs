@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_flows::{Owners, Policy, ends_of};
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
 use ferry_wire::packet::Protocol;
 use ferry_wire::table::RoutingTable;
@@ -92,19 +91,14 @@ impl Accounting {
         }
         let accounts: usize = self.unlogged.iter().map(|(_, ledger)| ledger.0.len()).sum();
         self.report_at = now + REPORT_EVERY.max(GAP_PER_ACCOUNT * accounts as u32);
-        self.report(table)
+        self.report()
     }
 
     /// All that the log lacks, for a node that is about to exit.
-    pub fn last_report(
-        &mut self,
-        life: Incarnation,
-        table: &RoutingTable,
-        add_volumes: impl FnOnce(&mut Ledger),
-    ) -> Option<News> {
+    pub fn last_report(&mut self, life: Incarnation, add_volumes: impl FnOnce(&mut Ledger)) -> Option<News> {
         self.collect(add_volumes);
         self.close_batch(life);
-        self.report(table)
+        self.report()
     }
 
     pub fn handle_logged(&mut self, last: BatchId) {
@@ -125,9 +119,8 @@ impl Accounting {
         }
     }
 
-    fn report(&mut self, table: &RoutingTable) -> Option<News> {
+    fn report(&mut self) -> Option<News> {
         let samples = std::mem::take(&mut self.samples);
-        (table.format >= FORMAT_9 && !self.unlogged.is_empty())
-            .then(|| News::Traffic(Report { batches: self.unlogged.clone(), samples }))
+        (!self.unlogged.is_empty()).then(|| News::Traffic(Report { batches: self.unlogged.clone(), samples }))
     }
 }

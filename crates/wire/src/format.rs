@@ -15,9 +15,12 @@ use utoipa::ToSchema;
 use crate::ENCODING;
 
 /// The newest format that this build speaks. Raise it with the first addition after a release.
-pub const VERSION: u8 = FORMAT_9 + cfg!(feature = "next-format") as u8;
+pub const VERSION: u8 = FORMAT_10 + cfg!(feature = "next-format") as u8;
 
 /// What came with this format is used only while `table.format` is at least this.
+pub const FORMAT_10: u8 = 10;
+
+/// No node of this build works in an earlier format, but stored logs and backups are replayed in them.
 pub const FORMAT_9: u8 = 9;
 
 /// The first format with tagged fields. No node of this build works in it, but stored logs and backups are replayed in it.
@@ -33,7 +36,11 @@ pub fn step_from(format: u8) -> &'static str {
             "no upgrade keeps connections from a format before 7. Stop the whole tier, and start it with this build"
         }
         FIRST_TAGGED => {
-            "to keep its connections, run release ad4df48b on every node, and that release's `ferry upgrade finalize`, \
+            "to keep its connections, upgrade it to release ad4df48b and then to 2c715550, each with its own \
+             `ferry upgrade finalize`, before this build. Or stop the whole tier, and start it with this build"
+        }
+        8 => {
+            "to keep its connections, run release 2c715550 on every node, and that release's `ferry upgrade finalize`, \
              before this build. Or stop the whole tier, and start it with this build"
         }
         _ => "upgrade by one release at a time, and run `ferry upgrade finalize` after each",

@@ -56,7 +56,7 @@ impl Config {
         let keys: &[(&str, u8, bool)] = &[
             ("tenants.*.home_slots", FORMAT_9, self.tenants.iter().any(|it| it.tenant.home_slots.is_some())),
             #[cfg(feature = "next-format")]
-            ("limits.rehearsal", 10, !crate::format::is_default(&self.limits.rehearsal)),
+            ("limits.rehearsal", crate::VERSION, !crate::format::is_default(&self.limits.rehearsal)),
         ];
         match keys.iter().find(|&&(_, since, is_set)| is_set && since > active) {
             Some(&(key, since, _)) => Err(ConfigError::new(

@@ -343,7 +343,7 @@ def ids() -> None:
 
 
 @case("medley:streams", "B7 B13 D49", 70, deaths=5, is_old=False)
-@case("medley:streams-of-format-8", "B7 B13 D49 D104", 75, needs_old=True, deaths=2, is_old=True)
+@case("medley:streams-after-an-upgrade", "B7 B13 D49 D104", 75, needs_old=True, deaths=2, is_old=True)
 def streams(deaths: int, is_old: bool) -> None:
     """Owners keep dying. Their UDP clients try again and their servers send on, while new flows want the same few ports."""
     new, dice, lossy = os.environ["FERRY"], random.Random(SEED), []

@@ -172,7 +172,6 @@ def upgrade() -> None:
                 for n in range(0, len(SWITCHES), 2):
                     restart(*SWITCHES[n : n + 2])
             crowd.switches, t.program = list(range(len(SWITCHES))), new
-            expect(not sent(t, "multiplexer"), "whether the multiplexer was left alone in format 8")
             require(eventually(lambda: t.ferry("upgrade finalize")[0] == 0), "it is not finalized")
             say(crowd, "finalized")
             with t.rescaling((4, 2, 3)):

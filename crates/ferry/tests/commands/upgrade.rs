@@ -76,11 +76,11 @@ fn the_disks_of_every_release_open_and_the_tier_comes_back_at_its_size() {
 
 /// Its switches and instances go on forwarding while every coordinator has the new build, and a migration would end that.
 #[test]
-fn the_log_of_a_tier_of_format_7_is_not_migrated_while_one_of_its_nodes_runs() {
+fn the_log_of_a_tier_of_format_8_is_not_migrated_while_one_of_its_nodes_runs() {
     // A build that shares no format with this one is turned away and dials again. One that does stays connected.
-    for (newest, redials) in [(7, true), (8, false)] {
+    for (newest, redials) in [(8, true), (9, false)] {
         let (_turn, shell) = (take_turn(), Shell::new());
-        let (tier, _) = with_its_log_started(&shell, 7);
+        let (tier, _) = with_its_log_started(&shell, 8);
         let saved = |name: &str| {
             shell.ok(&format!("backup {name} --log {} --keys .ferry/keys", tier.layout().log(0)));
             fs::read(shell.dir().join(name)).unwrap()
@@ -88,7 +88,8 @@ fn the_log_of_a_tier_of_format_7_is_not_migrated_while_one_of_its_nodes_runs() {
         let before = saved("before");
         let (node, keys) =
             (NodeId::Switch(SwitchId(0)), Keys::load(&tier.folder().keys(), Role::Switch).unwrap());
-        let hello = Hello { lowest_version: 7, highest_version: newest, node, address: None }.encode();
+        let hello =
+            Hello { lowest_version: newest - 1, highest_version: newest, node, address: None }.encode();
         let dial = || {
             let socket = TcpStream::connect(tier.layout().coordinator(CoordinatorId(0))).ok()?;
             let tls = ClientConnection::new(keys.current().client.clone(), Role::Coordinator.server_name());
@@ -122,10 +123,13 @@ fn the_nat_logs_of_every_release_name_the_holder_that_they_did() {
     for format in STOPPED {
         let shell = Shell::new();
         let then = unpack(&shell, format);
-        let question = format!("{} --json", then["question"].as_str().unwrap());
-        let now: Value = serde_json::from_slice(&shell.command(&question).output().unwrap().stdout).unwrap();
-        assert!(then["answer"].to_string().contains("100.64.0.10:5000"));
-        assert!(keeps(&now, &then["answer"]), "format {format}: {now} was {}", then["answer"]);
+        for then in [&then].into_iter().chain(then["other_questions"].as_array().into_iter().flatten()) {
+            let question = format!("{} --json", then["question"].as_str().unwrap());
+            let now: Value =
+                serde_json::from_slice(&shell.command(&question).output().unwrap().stdout).unwrap();
+            assert!(then["answer"].to_string().contains("100.64.0.10:5000"));
+            assert!(keeps(&now, &then["answer"]), "format {format}: {now} was {}", then["answer"]);
+        }
     }
 }
 

@@ -12,7 +12,6 @@ use std::net::SocketAddrV4;
 use std::ops::RangeInclusive;
 
 use ferry_wire::SlotId;
-use ferry_wire::format::FORMAT_9;
 
 use super::Slot;
 use crate::clock::Deadline;
@@ -65,10 +64,7 @@ pub(super) fn note_close(
             || policy.pool.shared_addresses() >= MANY_ADDRESSES
                 && is_paired(&flow.client_key(), flow.mapping(), policy)
     };
-    if policy.format < FORMAT_9
-        || last.wrapping_sub(first) >> SECTOR_BITS != 0
-        || policy.pool.is_shared(flow.mapping()) && is_usual()
-    {
+    if last.wrapping_sub(first) >> SECTOR_BITS != 0 || policy.pool.is_shared(flow.mapping()) && is_usual() {
         return;
     }
     let (pair, until) = (
@@ -143,7 +139,7 @@ impl Slot {
         now_ns: u64,
         cx: &mut Context,
     ) -> Option<SocketAddrV4> {
-        if key.kind != Kind::NatTcp || cx.policy.format < FORMAT_9 || self.keeps_ports_from(key, cx) {
+        if key.kind != Kind::NatTcp || self.keeps_ports_from(key, cx) {
             return None;
         }
         let (Context { policy, random, .. }, server) = (cx, key.tuple.destination);

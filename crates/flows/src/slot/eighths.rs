@@ -3,7 +3,6 @@
 use std::net::{SocketAddr, SocketAddrV4};
 
 use ferry_wire::config::ServicePort;
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::port_orders::EIGHTHS;
 use ferry_wire::{Network, SlotId};
 
@@ -46,11 +45,6 @@ impl Slot {
             _ if keeps_none && of_fenced != PortsInDoubt::None => &[],
             PortsInDoubt::All => &[],
             PortsInDoubt::AllButFirstEighth => &[0],
-            PortsInDoubt::None
-                if class == Class::Udp && policy.format < FORMAT_9 && !is_udp_brief(policy) =>
-            {
-                ALL
-            }
             PortsInDoubt::None => NO_SUCCESSORS_FIRST,
         }
     }

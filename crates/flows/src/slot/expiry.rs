@@ -23,7 +23,6 @@ impl Slot {
         {
             self.give_up(now_ns, cx);
         }
-        self.quarantine.allow_for_format_8(now_ns, &cx.policy);
         self.excuse_backends(now_ns, cx);
         self.lapse(now_ns, cx);
         self.report_draining_ports(cx);

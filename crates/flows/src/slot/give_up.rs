@@ -13,7 +13,6 @@
 
 use std::cell::Cell;
 
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::packet::Protocol;
 
 use super::Slot;
@@ -111,9 +110,7 @@ impl Slot {
                 if record.flow.kind.protocol() != Protocol::Tcp {
                     cx.announce_end(self.id, &record, &self.ports.aliases, Cause::GivenUp);
                     can_tell.set(cx.room_to_announce() > 0);
-                    if cx.policy.format >= FORMAT_9 {
-                        cx.note_cause(&record.flow, Cause::GivenUp);
-                    }
+                    cx.note_cause(&record.flow, Cause::GivenUp);
                 }
             });
         }

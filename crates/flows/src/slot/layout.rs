@@ -40,7 +40,7 @@ pub const FLOW: Layout = Layout::of::<Flow>(&[field::<Flow>(1, 0, 7)]);
 pub const RECORD: Layout = Layout::of::<Record>(&[
     field::<Flow>(1, offset_of!(Record, flow), 7),
     #[cfg(feature = "next-format")]
-    field::<u16>(5, offset_of!(Record, rehearsal), 10),
+    field::<u16>(5, offset_of!(Record, rehearsal), ferry_wire::VERSION),
     field::<Deadline>(2, offset_of!(Record, deadline), 7),
     field::<Timeout>(3, offset_of!(Record, timeout), 7),
     field::<Tracker>(4, offset_of!(Record, tcp), 7),

@@ -138,7 +138,7 @@ impl Slot {
     /// of both ends of a drain again after every move, until the last slots no longer fitted.
     pub fn count_vips<'a>(
         slots: impl Iterator<Item = &'a Self> + Clone,
-        room: Option<u64>,
+        room: u64,
         average: u32,
         cx: &mut Context,
     ) {
@@ -146,7 +146,7 @@ impl Slot {
         counts.answers.retain(|_, bucket| !bucket.is_full(*now));
         let state = &mut counts.room;
         let among = average.max(slots.clone().count() as u32);
-        state.per_slot = room.and_then(|room| room.checked_div(among.into()));
+        state.per_slot = room.checked_div(among.into());
         for _ in 0..state.turns.len().min(COUNTED_TOGETHER) {
             let Some(vip) = state.turns.pop_front() else { break };
             match Self::room_left_to(vip, slots.clone(), (room, among), state, policy) {
@@ -163,7 +163,7 @@ impl Slot {
     fn room_left_to<'a>(
         vip: VipId,
         slots: impl Iterator<Item = &'a Self>,
-        (room, among): (Option<u64>, u32),
+        (room, among): (u64, u32),
         state: &VipRoom,
         policy: &Policy,
     ) -> Option<u64> {
@@ -179,7 +179,7 @@ impl Slot {
             is_any_near |= is_near(held, part);
         }
         // It has half of what is free once it has a third of what the others leave.
-        let (room, among) = (room?, u64::from(among));
+        let among = u64::from(among);
         let of_others = (used.saturating_sub(all_held) * among).checked_div(here)?;
         let mut most = (room.saturating_sub(of_others) / 3).max(least_share(room));
         if among > here {

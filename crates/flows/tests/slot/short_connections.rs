@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::{Discard, Policy, Verdict};
+use ferry_flows::{Discard, Verdict};
 use ferry_wire::Config;
 use ferry_wire::Side::{Outside, Tenants};
 use ferry_wire::config::Timeouts;
@@ -78,17 +78,15 @@ fn a_syn_takes_a_long_rested_port_only_if_it_is_well_ahead_of_the_last_connectio
 }
 
 #[test]
-fn no_port_is_taken_early_after_a_reset_or_by_udp_or_before_the_upgrade_is_finalized() {
+fn no_port_is_taken_early_after_a_reset_or_by_udp() {
     let (mut tier, mut clients, _) = worn_out(reset);
     assert_eq!(connect(&mut tier, clients.next().unwrap(), GIB), None);
 
-    let (mut tier, mut clients, _) = worn_out(close);
+    let (mut tier, ..) = worn_out(close);
     let datagram = (0..)
         .map(|n| udp(nth(TENANT, n), SERVER))
         .find(|it| tier.cx.policy.steer(Tenants, it).unwrap().0 == 0);
     tier.answers(Tenants, &datagram.unwrap(), Discard::PortsFull);
-    tier.cx.policy = Policy::of(&table_after(8, &[&small()]));
-    assert_eq!(connect(&mut tier, clients.next().unwrap(), GIB), None);
 }
 
 #[test]

@@ -6,7 +6,6 @@ use axum::http::StatusCode;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ferry_wire::api::{Request, Response, Status};
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::packet::Protocol;
 use ferry_wire::survey::{Query, Sight};
 use ferry_wire::trace::{Ingress, Probe, Translation};
@@ -51,7 +50,6 @@ pub fn router() -> Router<Asker> {
 /// Count each tenant's and VIP's bytes, packets and discards.
 #[utoipa::path(get, path = "/v1/traffic", responses((status = 200, body = Traffic, description = "As the log has it")))]
 async fn traffic(asker: Asker) -> Answer<Traffic> {
-    status_in_format_9(&asker).await?;
     ask!(asker, Request::Traffic => Traffic).map(Json)
 }
 
@@ -66,7 +64,7 @@ async fn trace(asker: Asker, probe: Body<Probe>) -> Answer<Trace> {
         let error = "the source and the destination must both be IPv4, or both IPv6";
         return Err(Failure::new(StatusCode::BAD_REQUEST, error));
     }
-    let status = status_in_format_9(&asker).await?;
+    let status = ask!(asker, Request::Status => Status)?;
     // A worker copies a slot for each trace, so it gets one at a time.
     let _turn = asker.turn().lock().await;
     let (switch, ingress, from) = steer(&asker, &status, &probe).await?;
@@ -76,15 +74,6 @@ async fn trace(asker: Asker, probe: Body<Probe>) -> Answer<Trace> {
     };
     let recent = matching(ask!(asker, Request::Traffic => Traffic)?, &probe, ingress.hop.tenant.as_deref());
     Ok(Json(Trace { switch, ingress, instance, translation, recent }))
-}
-
-async fn status_in_format_9(asker: &Asker) -> Result<Box<Status>, Failure> {
-    let status = ask!(asker, Request::Status => Status)?;
-    if status.format < FORMAT_9 {
-        let error = "the tier cannot do this until its upgrade is finalized; run `ferry upgrade finalize`";
-        return Err(Failure::new(StatusCode::CONFLICT, error));
-    }
-    Ok(status)
 }
 
 /// Asks a switch that has the latest table. Gives the number of the packet's network too.

@@ -26,8 +26,6 @@ pub enum Failure {
         ours = ferry_wire::FORMATS
     )]
     Version(u8),
-    #[error("the coordinator runs a build that gives out no ids; give this instance an --id")]
-    GivesNoIds,
     #[error("a frame could not be read")]
     Malformed,
     #[error("a frame or a handshake is too long")]

@@ -10,7 +10,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use ferry_wire::datagram::BASE_MTU;
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::id::request::{IdAnswer, IdRequest};
 use parking_lot::Mutex;
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
@@ -21,7 +20,7 @@ use super::frame::{Deframer, Hello};
 use super::{Failure, Target};
 use crate::keys::Role;
 
-/// Begins the frame that comes in place of a [`Hello`]. Builds of format 8 find it malformed, and hang up.
+/// Begins the frame that comes in place of a [`Hello`].
 pub(super) const PREFIX: &[u8] = b"id?";
 /// Any more are dropped, and their instances ask again.
 const MOST_WAITING: usize = 256;
@@ -84,10 +83,7 @@ fn ask_one(request: IdRequest, tls: Arc<ClientConfig>, address: SocketAddr) -> R
     socket.connect_timeout(&address.into(), TIMEOUT)?;
     let mut stream = StreamOwned::new(ClientConnection::new(tls, Role::Coordinator.server_name())?, socket);
     let mut frames = Deframer::default();
-    let hello = Hello::decode(&read_frame(&mut stream, &mut frames)?)?;
-    if hello.highest_version < FORMAT_9 {
-        return Err(Failure::GivesNoIds);
-    }
+    Hello::decode(&read_frame(&mut stream, &mut frames)?)?;
     let frame = [PREFIX, &ferry_wire::encode(&request)].concat();
     stream.write_all(&[&(frame.len() as u32).to_le_bytes()[..], &frame].concat())?;
     ferry_wire::decode(&read_frame(&mut stream, &mut frames)?).map_err(|_| Failure::Malformed)

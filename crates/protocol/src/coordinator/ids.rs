@@ -8,7 +8,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::id::request::{IdAnswer, IdRequest};
 use ferry_wire::problems::{Problem, Severity};
 use ferry_wire::table::{RoutingTable, Version};
@@ -68,10 +67,6 @@ impl Ids {
         let id = match wanted {
             Some(id) if id.0 < WorkerId::MAX_INSTANCES => id,
             Some(_) => return IdAnswer::Later(format!("an id must be below {}", WorkerId::MAX_INSTANCES)),
-            // The upgrade could still be rolled back, to a build that would not understand this instance's command line.
-            None if cluster.table.format < FORMAT_9 => {
-                return IdAnswer::Later("run `ferry upgrade finalize`, or give this instance an --id".into());
-            }
             None => match self.id_of(now, address).or_else(|| self.free_id(now, cluster, detector)) {
                 Some(id) => id,
                 None => return IdAnswer::Later("every id is in use".into()),

@@ -13,7 +13,6 @@ use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::Move;
 use ferry_wire::message::{News, Transfer};
 use ferry_wire::{Epoch, Owner, Time};
@@ -108,9 +107,7 @@ impl Retries {
         self.aborted_at = now;
         self.retried.extend(unanswered.iter().map(|it| it.path.via));
         party.next_hops.back_off(now, &unanswered);
-        if party.membership.table().format >= FORMAT_9 {
-            self.awaited.push((of.epoch, now + AWAIT_LATE_FOR, unanswered.clone()));
-        }
+        self.awaited.push((of.epoch, now + AWAIT_LATE_FOR, unanswered.clone()));
         self.inquiry = Some(Inquiry { destination: (of.destination, of.epoch), unanswered, ask_at: now });
         true
     }

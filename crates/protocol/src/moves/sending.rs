@@ -125,10 +125,6 @@ impl Sending {
         party.membership.note(party.now, Event::Held { epoch: self.of.epoch, slots: self.of.slots.clone() });
     }
 
-    pub fn is_granted(&self) -> bool {
-        self.catch_ups > 0 || !matches!(self.stage, Stage::PreCopying { .. } | Stage::PreCopied)
-    }
-
     pub fn has_part_to_send(&self) -> bool {
         matches!(self.stage, Stage::PreCopying { next } if next < self.of.slots.len())
             && self.copy.has_room_for_part()

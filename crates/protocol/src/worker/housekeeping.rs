@@ -6,7 +6,6 @@ use ferry_flows::Slot;
 use ferry_flows::pages::IsMisplaced;
 use ferry_wire::api::Fate;
 use ferry_wire::config::VipNews;
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
 use ferry_wire::{SlotId, Time};
 
@@ -86,8 +85,6 @@ impl Handler<'_> {
         if now < housekeeping.not_before {
             return housekeeping.tick_at.max(housekeeping.not_before);
         }
-        // An older leader would not grow the tier for a VIP that nears its share.
-        let has_default_shares = self.membership.table().format >= FORMAT_9;
         if now >= housekeeping.tick_at {
             housekeeping.tick_at = now + TICK;
             if watermark.settled_at == Time::NEVER
@@ -106,7 +103,7 @@ impl Handler<'_> {
                 slots.count().div_ceil(TICKS_PER_LAP),
             );
             let average = housekeeping.average_slots.of(now, self.membership.table());
-            Slot::count_vips(slots.tables(), has_default_shares.then_some(slots.max_flows), average, cx);
+            Slot::count_vips(slots.tables(), slots.max_flows, average, cx);
             // Only the watermark can end it, and by now no switch waits for the ack of an earlier packet.
             if slots.take_quarantine_end(Time::ZERO + (now - Time::ZERO).saturating_sub(timing.ack_delay * 2))
             {
@@ -118,7 +115,7 @@ impl Handler<'_> {
             housekeeping.measure_at = now + LOAD_WINDOW;
             let loads = slots.measure(now, self.counts.packet_cost.measure(now), overload.take_demand(), cx);
             self.membership.tell_coordinators(News::Load(loads));
-            if has_default_shares && self.membership.table().config.autoscale.is_some() {
+            if self.membership.table().config.autoscale.is_some() {
                 let flows = Slot::flows_of_largest_vip(slots.tables(), &cx.policy);
                 self.membership.tell_leader(News::Vips(VipNews::Largest { flows, of: slots.flows }));
             }

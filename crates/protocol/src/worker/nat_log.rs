@@ -7,7 +7,6 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_flows::{Discard, PortNote};
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::UnloggedFlow;
 use ferry_wire::{Network, SlotId, Time};
 
@@ -35,9 +34,9 @@ impl Worker {
         self.waits_for_nat_log = true;
     }
 
-    /// Whether no packet leaves with a public port before its line is on a disk. The moves of format 8 cannot see to that.
+    /// Whether no packet leaves with a public port before its line is on a disk.
     pub fn logs_before_sending(&self) -> bool {
-        self.waits_for_nat_log && self.state.is_some() && self.membership.table().format >= FORMAT_9
+        self.waits_for_nat_log && self.state.is_some()
     }
 
     /// The ports that were handed out and freed since the last call. A life may keep no notes before the
@@ -96,18 +95,8 @@ impl Handler<'_> {
         for flow in egress.unlogged.take_refused(cx.is_nat_log_stalled, |slot| is_held(slots, slot)) {
             self.refuse(flow);
         }
-        let State { egress, slots, source, .. } = &mut *self.state;
-        let mut due = egress.unlogged.take_due(|slot| is_held(slots, slot));
-        // A destination of format 8 would ignore them. Their lines are in the spool, which is all that its own flows have.
-        if self.membership.table().format < FORMAT_9 && source.open_moves() > 0 {
-            for UnloggedFlow { slot, flow, packets, .. } in
-                egress.unlogged.take_slots(|slot| source.is_granted(slot))
-            {
-                packets.iter().for_each(|packet| egress.unlogged.volumes.note_leaving(&flow, packet));
-                due.extend(packets.into_iter().map(|packet| (slot, packet.into_vec())));
-            }
-        }
-        for (slot, packet) in due {
+        let State { egress, slots, .. } = &mut *self.state;
+        for (slot, packet) in egress.unlogged.take_due(|slot| is_held(slots, slot)) {
             egress
                 .send_logged(Network::OUTSIDE, slot, &packet)
                 .unwrap_or_else(|reason| self.counts.dropped.count(reason));

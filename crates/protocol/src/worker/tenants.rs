@@ -4,7 +4,6 @@ mod state;
 
 use std::time::Duration;
 
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::News;
 use ferry_wire::tenant::{Counts, Totals};
 use ferry_wire::traffic::Account;
@@ -61,19 +60,18 @@ impl Handler<'_> {
             let report = cx.quotas.take_report();
             census.report_at = self.now + GAP_PER_TENANT * report.len() as u32;
             let table = self.membership.table();
-            let counts = (table.format >= FORMAT_9).then(|| Counts {
+            let counts = Counts {
                 used_by_others,
                 began_in: if table.handed_over.is_empty() { 0 } else { census.began_in },
                 slots: slots.count() as u32,
                 fullest_slots: cx.quotas.fullest_slots(),
-            });
-            // In format 8 the leader adds them up.
-            for usage in report.iter().filter(|it| it.refused > 0 && table.format >= FORMAT_9) {
+            };
+            for usage in report.iter().filter(|it| it.refused > 0) {
                 self.counts.accounting.open.of(Account::Tenant(usage.tenant)).refused_flows +=
                     u64::from(usage.refused);
             }
             self.membership.tell_leader(News::Tenants(report));
-            counts.into_iter().for_each(|counts| self.membership.tell_leader(News::TenantCounts(counts)));
+            self.membership.tell_leader(News::TenantCounts(counts));
         }
     }
 }

@@ -95,7 +95,7 @@ fn a_removal_that_comes_again_does_not_undo_a_later_change() {
 
 #[test]
 fn a_removal_takes_effect_while_another_change_waits_for_a_switch() {
-    let mut bench = in_format(8);
+    let mut bench = in_format(9);
     bench.ask(edit(add(&[backend(3)]), &[], "add"));
     assert!(!is_refusal(&bench.ask(remove(&[backend(2)], "remove"))));
     assert!(bench.has_ended(2));
@@ -106,7 +106,7 @@ fn a_removal_takes_effect_while_another_change_waits_for_a_switch() {
 
 #[test]
 fn a_route_that_waits_for_a_switch_stays_announced_through_a_removal() {
-    let mut bench = in_format(8);
+    let mut bench = in_format(9);
     bench.configure(config(&format!("{SETTINGS}\n{}", ROUTE.replace("outside", "backends"))));
     bench.ask(remove(&[], "remove"));
     assert!(bench.has_ended(9) && bench.cluster().config().vips.is_empty());
@@ -115,7 +115,7 @@ fn a_route_that_waits_for_a_switch_stays_announced_through_a_removal() {
 
 #[test]
 fn an_edit_that_is_refused_changes_nothing_and_stays_refused() {
-    let mut bench = in_format(8);
+    let mut bench = in_format(9);
     let before = bench.cluster().config().clone();
     let emptied = Vip { backends: Vec::new(), ..before.vips[0].clone() };
     for request in [
@@ -149,7 +149,7 @@ fn the_key_of_a_kill_recalls_whether_it_was_complete() {
 fn a_logged_refusal_is_short_however_long_the_name_in_it() {
     let edit = TenantEdit { name: "é".repeat(8000), tenant: None, expect: None }.into();
     let answer =
-        in_format(8).ask(Request::SetTenant { edit, terms: ChangeTerms::forced(), key: Some("long".into()) });
+        in_format(9).ask(Request::SetTenant { edit, terms: ChangeTerms::forced(), key: Some("long".into()) });
     assert!(matches!(answer, Response::Rejected(why) if why.len() <= 4096));
 }
 
@@ -160,7 +160,7 @@ fn a_retired_address_serves_nobody_else_while_its_new_tenant_waits_for_a_switch(
         let config = &bench.cluster().table.config;
         (config.tenants.get("acme").unwrap().tenant.public.len(), config.public[1].retired)
     };
-    let mut bench = in_format(8);
+    let mut bench = in_format(9);
     bench.set_acme(both);
     assert_eq!(in_force(&bench), (0, true));
     bench.spread_to(&SWITCHES, &[]);
@@ -178,7 +178,7 @@ fn a_tenants_new_next_hop_is_not_used_until_every_switch_admits_it() {
         let tenant = &bench.cluster().table.config.tenants.get("acme").unwrap().tenant;
         format!("{} {:?}", tenant.routes[0].via[0].ip(), tenant.announced)
     };
-    let mut bench = in_format(8);
+    let mut bench = in_format(9);
     bench.set_acme(&via(7));
     bench.set_acme(&via(8));
     // Neither another change of this tenant nor one of something else ends the wait.
@@ -209,7 +209,7 @@ fn the_removal_of_a_vip_does_not_make_the_table_forget_one_that_a_node_lacks() {
     // It adds one for each backend, and one for the VIP.
     for (listed, is_refused) in [(4093, false), (4094, true)] {
         let mut tier = Tier::new(SETTINGS);
-        tier.log(Record::Finalized { format: 8 });
+        tier.log(Record::Finalized { format: 9 });
         let earlier = Removal::PublicPort(backend(9));
         tier.cluster.table.apply(&ferry_wire::table::Change::Removed(vec![earlier; listed]));
         let mut bench = Bench::new(tier);
@@ -226,7 +226,7 @@ fn a_tcp_vip_takes_the_udp_flows_at_its_address_with_it_only_if_they_were_its_ow
     for (before, were_its_own) in [(twins, false), (of("both"), true), (of("udp"), true)] {
         for backends in [&[][..], &[backend(2)]] {
             let mut tier = Tier::new(SETTINGS);
-            tier.log(Record::Finalized { format: 8 });
+            tier.log(Record::Finalized { format: 9 });
             for lines in [&before, &of("tcp")] {
                 tier.log(Record::Configured { config: config(lines).without_tenants().into() });
             }
@@ -250,7 +250,7 @@ fn a_drain_lasts_its_time_although_the_leaders_clock_is_set_before_it_or_during_
     const HOUR_US: u64 = 3_600_000_000;
     // What the clock says as the leader starts, as the drain of two seconds begins, and a second into it.
     for [at_start, before, during] in [[2, 1, 1], [0, 1, 1], [1, 1, 2]] {
-        let mut bench = in_format(8);
+        let mut bench = in_format(9);
         let run = |bench: &mut Bench, unix_us, span| {
             let until = bench.tier.now + span;
             bench.coordinator.handle_wall_clock(bench.tier.now, unix_us);
@@ -303,7 +303,7 @@ fn repeat_after_slow_refusal(
 
 #[test]
 fn a_configuration_that_the_log_is_slow_to_call_too_large_is_refused_all_the_same() {
-    let (Bench { mut tier, coordinator, .. }, key) = (in_format(8), Some("large".to_string()));
+    let (Bench { mut tier, coordinator, .. }, key) = (in_format(9), Some("large".to_string()));
     let config = ferry_wire::Config { mtu: 4000, ..tier.cluster.config().clone() }.into();
     let change = Request::Configure { config, terms: ChangeTerms::forced(), key: key.clone() };
     let (config, old_tier) = (Box::default(), ferry_wire::api::OldTier::None);
@@ -323,7 +323,7 @@ fn a_configuration_that_the_log_is_slow_to_call_too_large_is_refused_all_the_sam
 fn lead_during_drain(mut coordinator: Coordinator, head: log::Head, until: &str) -> (log::Head, bool) {
     let draining = format!("'10.0.0.2:80', state = 'draining', drain_until = '1970-01-01T{until}Z'");
     let mut tier = Tier::new(&SETTINGS.replace("'10.0.0.2:80'", &draining));
-    let mut head = log::Head { index: 1, term: 0, format: Some(8), ..head };
+    let mut head = log::Head { index: 1, term: 0, format: Some(9), ..head };
     for _ in 0..1000 {
         tier.now = tier.now + ms(1);
         let reply = match tier.poll_coordinator(&mut coordinator).log {

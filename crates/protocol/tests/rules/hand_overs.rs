@@ -540,19 +540,15 @@ fn a_switch_that_has_stalled_joins_no_fragments_that_came_a_second_apart() {
 }
 
 #[test]
-fn fragments_keep_their_size_once_every_worker_reads_trailers_and_no_trailer_leaves() {
+fn fragments_keep_their_size_and_no_trailer_leaves() {
     let lines = routes("tenants", &[("10.0.0.0/24", OLD)]).replace("9' },", "9', mtu = 1400 },");
-    let mut bench = Bench::in_format(ferry_wire::format::FORMAT_9 - 1, &lines);
+    let mut bench = Bench::new(&lines);
     let [source, destination] = [HOST, SERVER].map(|it| it.parse().unwrap());
     let mut packet =
         <IpPacket>::to_vec(&IpPacket { source, destination, transport: Transport::Udp, payload: &[7; 1500] });
     fragment::allow(&mut packet, 0);
-    for expected in [&[1396, 152][..], &[572, 572, 424]] {
-        fragment::split(&packet, 576, |piece| _ = bench.send_frame((OLD, OLD), 1, piece));
-        assert_eq!(Vec::from_iter(bench.fragments.drain(..).map(|it| it.len())), expected);
-        bench.tier.log(Record::Finalized { format: ferry_wire::format::FORMAT_9 });
-        bench.tell(&EVERYONE);
-    }
+    fragment::split(&packet, 576, |piece| _ = bench.send_frame((OLD, OLD), 1, piece));
+    assert_eq!(Vec::from_iter(bench.fragments.iter().map(|it| it.len())), [572, 572, 424]);
 }
 
 #[test]

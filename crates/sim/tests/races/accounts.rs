@@ -3,11 +3,11 @@
 use ferry_sim::fault::Harm;
 use ferry_sim::{Setup, ms};
 use ferry_wire::SlotId;
-use ferry_wire::api::{Goal, Request};
+use ferry_wire::api::Goal;
 use ferry_wire::tenant::Tenant;
 use ferry_wire::traffic::{Account, Volume};
 
-use super::tenants::{and_tenant, in_format_8};
+use super::tenants::and_tenant;
 use crate::script::*;
 
 /// The VIP's backends are no tenant's here, so no packet is in two accounts.
@@ -69,12 +69,4 @@ fn what_the_log_has_outlasts_the_instance_that_counted_it() {
     let script = &mut Script::silent(Setup::plain(2), 0);
     assert_all_counted(talk(script.wait(s(1))));
     assert_all_counted(script.now(&[A], Harm::Crash, s(1)).wait(s(10)));
-}
-
-#[test]
-fn counts_from_before_the_upgrade_is_finalized_are_logged_after_it() {
-    let script = &mut in_format_8(Setup::plain(2));
-    talk(talk(script.wait(s(1))).wait(s(3)));
-    assert_eq!(logged(script.wait(s(3))), Volume::default());
-    assert_all_counted(script.request(Request::Finalize { format: 9, key: None }));
 }

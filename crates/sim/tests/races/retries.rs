@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_sim::fault::{Harm, Site};
 use ferry_sim::traffic::{CLIENT, SERVER};
 use ferry_sim::{Branch, Detail, Dice, Rings, Setup, World, ms, operator};
-use ferry_wire::api::{Goal, Request};
+use ferry_wire::api::Goal;
 use ferry_wire::config::Timeouts;
 use ferry_wire::{SlotId, SwitchId};
 
@@ -55,7 +55,7 @@ fn refusals(script: &mut Script, flows: [usize; 2]) -> [usize; 2] {
 #[test]
 fn a_dead_owners_flows_and_new_ones_are_refused_for_a_second_even_beside_a_dead_switch() {
     for with in [&[], &SWITCHES[..1]] {
-        let script = &mut in_format(9);
+        let script = &mut in_format(ferry_wire::VERSION);
         let old = open(script.wait(s(1)));
         kill_owner(script, with);
         assert_eq!(refusals(script, old), [2, 2]);
@@ -69,7 +69,7 @@ fn a_dead_owners_flows_and_new_ones_are_refused_for_a_second_even_beside_a_dead_
 
 #[test]
 fn so_they_are_after_each_of_six_deaths_that_leave_time_for_the_slot_to_be_clean() {
-    let script = &mut in_format(9);
+    let script = &mut in_format(ferry_wire::VERSION);
     for _ in 0..6 {
         let flows = open(script.wait(s(1)));
         kill_owner(script, &[]);
@@ -82,26 +82,11 @@ fn so_they_are_after_each_of_six_deaths_that_leave_time_for_the_slot_to_be_clean
 
 #[test]
 fn the_fourth_of_four_quick_deaths_costs_the_whole_quarantine() {
-    let script = &mut in_format(9);
+    let script = &mut in_format(ferry_wire::VERSION);
     let flows = open(script.wait(s(1)));
     for expected in [2, 2, 2, 6] {
         kill_owner(script, &[]);
         assert_eq!(refusals(script, flows), [expected; 2]);
     }
     script.end();
-}
-
-#[test]
-fn so_does_a_death_until_an_upgrade_from_format_8_has_been_final_for_a_timeout() {
-    for (final_for, expected) in [(None, 6), (Some(s(110)), 6), (Some(UNTIL_CLEAN), 2)] {
-        let script = &mut in_format(8);
-        script.wait(s(1));
-        if let Some(span) = final_for {
-            script.request(Request::Finalize { format: 9, key: None }).skip(span);
-        }
-        let flows = open(script);
-        kill_owner(script, &[]);
-        assert_eq!(refusals(script, flows), [expected; 2], "{final_for:?}");
-        script.end();
-    }
 }

@@ -5,8 +5,8 @@ mod homes;
 use std::net::Ipv4Addr;
 
 use ferry_sim::fault::Harm;
-use ferry_sim::{Detail, Dice, Promise, Rings, Setup, World, ms, operator, public_address};
-use ferry_wire::api::{Goal, Request};
+use ferry_sim::{Promise, Setup, ms, public_address};
+use ferry_wire::api::Goal;
 use ferry_wire::config::BackendState;
 use ferry_wire::problems::{Problem, Severity};
 use ferry_wire::tenant::{Tenant, TenantStatus};
@@ -16,15 +16,6 @@ use crate::script::*;
 
 fn with_tenant(setup: Setup, tenant: Tenant) -> Script {
     Script::silent(and_tenant(setup, tenant), 0)
-}
-
-/// Like [`Script::silent`], before the upgrade is finalized.
-pub fn in_format_8(setup: Setup) -> Script {
-    let setup = Setup { rings: on_rings().then_some(Rings::PLAIN), ..setup };
-    let mut world = World::new(setup, Dice::new(0), Detail::Steps);
-    world.found_in_format(8);
-    operator::start(&mut world, 1).unwrap();
-    Script { world, stream: None }
 }
 
 pub fn and_tenant(mut setup: Setup, tenant: Tenant) -> Setup {
@@ -188,16 +179,4 @@ fn it_ceases_to_once_that_flows_owner_has_died() {
         script.now(&[A], Harm::Crash, FOR_GOOD).wait(s(12)).world.cluster().table.handed_over.len(),
         0
     );
-}
-
-#[test]
-fn an_address_that_was_handed_over_before_the_upgrade_is_found_after_it() {
-    let script = &mut in_format_8(and_tenant(Setup::plain(2), Tenant::default()));
-    let flow = hand_over_an_address(script);
-    assert!(listed_beside(script, flow).is_empty());
-    script.request(Request::Finalize { format: 9, key: None });
-    for _ in 0..3 {
-        script.wait(s(1)).world.traffic.talk_both_ways(flow);
-    }
-    assert_eq!(listed_beside(script, flow), [public_address(0, false).address]);
 }

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use ferry_wire::Config;
 use ferry_wire::api::ChangeTerms;
 use ferry_wire::confirmation::{Confirmation, FormerBackend, Question, Replacement, Review, Survivor, Take};
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::{Predecessor, Record};
 use ferry_wire::tenant::DEFAULT_NAME;
 
@@ -26,8 +25,6 @@ const CHOOSE: &str = "a surviving node has another configuration than the backup
     differ. Choose with --survivor or --backup, or with `take` in the API";
 const NO_SURVIVOR: &str = "no surviving node has been heard, so there is only the configuration that `ferry config` shows; \
     check it, and confirm without --survivor";
-const OLD_FORMAT: &str = "this log was restored or founded by an older build, and cannot record a confirmation; run `ferry \
-    upgrade finalize` first, or restore the backup again with this build";
 
 pub fn review(
     &LeaderContext { now, cluster, ref detector, .. }: &LeaderContext,
@@ -59,9 +56,6 @@ pub fn decide(context: &LeaderContext, confirmation: &Confirmation) -> Result<Ve
     if !survivors.await_confirmation(cluster) {
         let asks_for_nothing = *take != Some(Take::Survivor) && former_backends.is_empty();
         return if asks_for_nothing { Ok(Vec::new()) } else { Err(NOT_AWAITED.into()) };
-    }
-    if cluster.table.format < FORMAT_9 {
-        return Err(OLD_FORMAT.into());
     }
     let (old, later) = (cluster.config(), survivors.in_order());
     let mut wanted = match (take, later.last()) {

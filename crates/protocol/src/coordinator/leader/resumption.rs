@@ -20,7 +20,6 @@ use std::time::Duration;
 
 use ferry_wire::api::Request;
 use ferry_wire::confirmation::{Question, Review};
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::{Record, Verdict};
 use ferry_wire::message::Order;
 use ferry_wire::problems::{Problem, Severity};
@@ -59,9 +58,8 @@ pub struct RollCall {
 }
 
 impl Resumption {
-    /// Before format 9 no switch can say whether it has restarted.
     pub fn after_restart(now: Time, cluster: &ClusterState) -> Self {
-        match cluster.table.format < FORMAT_9 || cluster.table.members.is_empty() {
+        match cluster.table.members.is_empty() {
             true => Self::Trusted,
             false => {
                 Self::CallsTheRoll(Box::new(RollCall { since: now, heard_at: now, ..RollCall::default() }))

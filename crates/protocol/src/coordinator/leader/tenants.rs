@@ -5,11 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::time::Duration;
 
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::Record;
 use ferry_wire::table::Version;
 use ferry_wire::tenant::{Counts, Named, TenantStatus, Totals, Usage};
-use ferry_wire::traffic::{self, Account, Ledger};
 use ferry_wire::{Owner, TenantId, Time};
 
 use super::handed_over::HandedOver;
@@ -25,8 +23,6 @@ pub struct TenantUsage {
     reports: BTreeMap<Owner, Report>,
     sums: BTreeMap<TenantId, Sum>,
     at_quota: Vec<(TenantId, u32)>,
-    /// The refusals of format 8, which has no record for them.
-    unlogged: Ledger,
     handed_over: HandedOver,
     has_news: bool,
     sum_at: Time,
@@ -50,11 +46,6 @@ struct Sum {
 
 impl TenantUsage {
     pub fn handle_usage(&mut self, from: Owner, usage: &[Usage], cluster: &ClusterState) {
-        if cluster.table.format < FORMAT_9 {
-            for usage in usage.iter().filter(|it| it.refused > 0) {
-                self.unlogged.of(Account::Tenant(usage.tenant)).refused_flows += u64::from(usage.refused);
-            }
-        }
         let report = self.reports.entry(from).or_default();
         report.usage = usage.to_vec();
         report.placed = cluster.moves.is_empty().then_some(cluster.placed);
@@ -75,14 +66,8 @@ impl TenantUsage {
         self.reports.retain(|&worker, _| cluster.is_member(worker));
         self.add_up();
         self.find_those_at_quota(cluster);
-        let refusals = (cluster.table.format >= FORMAT_9 && !self.unlogged.0.is_empty()).then(|| {
-            Record::Traffic(traffic::Totals {
-                ledger: std::mem::take(&mut self.unlogged),
-                ..Default::default()
-            })
-        });
         let addresses = self.handed_over.decide(now, cluster, |it| self.reports.get(&it)?.counts.as_ref());
-        refusals.into_iter().chain(addresses).collect()
+        addresses.into_iter().collect()
     }
 
     fn add_up(&mut self) {
@@ -161,7 +146,7 @@ impl TenantUsage {
         let retired: BTreeSet<Ipv4Addr> = public.filter(|it| it.retired).map(|it| it.address).collect();
         let status = |Named { name, id, tenant }: &Named| {
             let sum = self.sums.get(id).copied().unwrap_or_default();
-            let is_counted = !tenant.public.is_empty() && cluster.table.format >= FORMAT_9;
+            let is_counted = !tenant.public.is_empty();
             TenantStatus {
                 name: name.clone(),
                 vni: tenant.vni,
@@ -172,7 +157,7 @@ impl TenantUsage {
                 ports_used: sum.ports,
                 max_ports: tenant.max_ports,
                 fullest_slot_percent: is_counted.then_some(sum.fullest_slot_percent),
-                refused: cluster.traffic.ledger.refused_flows(*id) + self.unlogged.refused_flows(*id),
+                refused: cluster.traffic.ledger.refused_flows(*id),
             }
         };
         tenants.map(status).collect()

@@ -18,7 +18,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use ferry_wire::event::Event;
-use ferry_wire::format::FORMAT_9;
 use ferry_wire::message::{News, Order};
 use ferry_wire::witness::{Memory, Store, Stored};
 use ferry_wire::{Epoch, Incarnation, NodeId, SwitchId, Time};
@@ -259,10 +258,9 @@ impl Witnesses {
         self.applicants.retain(|_, &mut at| now - at < cluster.timing().silence());
         let witnesses = self.sets.1.iter().flatten();
         let (end, mut wake) = (cluster.chain.end(), Time::NEVER);
-        let may_vouch = is_trusted && cluster.table.format >= FORMAT_9;
         for id in witnesses.chain(self.applicants.keys()).copied().collect::<BTreeSet<_>>() {
             let contact = self.switches.entry(id).or_default();
-            let vouch = (may_vouch && contact.may_lack_vouch).then_some(end);
+            let vouch = (is_trusted && contact.may_lack_vouch).then_some(end);
             let replaces = contact.answer.map(|answer| answer.memory).filter(|&memory| match memory {
                 Memory::At(position) => position != end,
                 Memory::Blank(_) => self.confirmed_at >= Some(contact.blank_since),

@@ -117,15 +117,6 @@ fn of_two_that_want_one_id_at_once_the_first_gets_it() {
 }
 
 #[test]
-fn no_id_is_given_out_while_an_upgrade_could_be_rolled_back() {
-    let mut tier = Tier::new("");
-    tier.cluster.table.format = 8;
-    let mut bench = Bench::leading(tier);
-    assert!(matches!(bench.ask_for_id(None, 100), IdAnswer::Later(why) if why.contains("upgrade finalize")));
-    assert_eq!(bench.ask_for_id(Some(9), 100), granted(9));
-}
-
-#[test]
 fn an_id_that_no_worker_can_have_is_not_granted() {
     let answer = Bench::leading(Tier::new("")).ask_for_id(Some(u16::MAX), 100);
     assert_eq!(answer, IdAnswer::Later("an id must be below 4096".into()));

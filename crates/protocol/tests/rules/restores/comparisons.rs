@@ -182,16 +182,6 @@ fn a_backup_of_a_confirmed_restore_must_be_confirmed_again() {
 }
 
 #[test]
-fn a_log_that_an_older_build_has_refounded_is_confirmed_once_it_has_been_finalized() {
-    let mut cluster = ClusterState::founded(1, config(""), Some(8));
-    cluster.apply(&Record::Preceded(Predecessor::default()), 0);
-    let mut bench = Bench::leading(cluster);
-    assert!(bench.confirm_taking(None).unwrap_err().contains("ferry upgrade finalize"));
-    bench.ask(api::Request::Finalize { format: FORMAT_9, key: None });
-    bench.confirm_taking(None).unwrap();
-}
-
-#[test]
 fn the_operator_must_choose_if_a_survivor_differs_and_gets_either_configuration_whole() {
     let (backup, lost) = handed_over();
     for (take, taken, owner) in [(Take::Backup, &backup, "acme"), (Take::Survivor, &lost, "newco")] {

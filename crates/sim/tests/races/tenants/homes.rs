@@ -8,7 +8,7 @@ use ferry_wire::api::{ChangeTerms, Goal, Request, Response};
 use ferry_wire::tenant::{Home, Tenant, TenantEdit};
 use ferry_wire::{InstanceId, SlotId, VERSION};
 
-use super::{acme, and_tenant, in_format_8, try_in};
+use super::{acme, and_tenant, try_in};
 use crate::script::*;
 
 /// Its named tenant has the second address, and the VIP.
@@ -125,23 +125,6 @@ fn it_gets_its_whole_quota_wherever_its_home_slots_are_and_no_more() {
     (0..10).for_each(|_| try_in(script.wait(ms(100)), [home[0].0].into_iter()));
     assert_eq!(acme(script.wait(s(3))).ports_used, 48);
     assert_eq!(script.status().ports_used, 48 + 90);
-}
-
-#[test]
-fn an_upgrade_folds_no_tenant_that_is_there_and_the_first_that_comes_after_it() {
-    let script = &mut in_format_8(Setup {
-        busy_slots: vec![SlotId(7), SlotId(2047)],
-        ..with_own_address(2048, Tenant::default())
-    });
-    script.world.talking = true;
-    script.wait(s(1)).set_tenant("before", Some(&[2]), false).unwrap();
-    script.request(Request::Finalize { format: 9, key: None }).wait(s(1));
-    script.set_tenant("acme", Some(&[1, 3]), false).unwrap();
-    script.set_tenant("later", Some(&[4]), false).unwrap();
-    let later = script.home("later");
-    assert!(later.is_some() && script.home("acme").is_none() && script.home("before").is_none());
-    assert_eq!(script.homes_of_addresses(), [None, None, None, None, later]);
-    script.begin(Goal::Scale(2)).wait(s(3)).end();
 }
 
 #[test]
