@@ -22,6 +22,6 @@ Format 8 had workers report such flows to the coordinators. That missed a flow w
 ## Tests
 
 - `no_flow_that_has_carried_a_query_outlasts_a_successors_quarantine`, `a_lookup_takes_no_other_udp_past_that_ones_quarantine` and
-  `a_successor_allows_for_a_worker_of_format_8_until_its_lookups_must_have_ended_or_been_renewed` in `crates/flows/tests/slot/queries.rs`
+  `a_successor_allows_for_the_lookups_of_format_8_until_the_table_says_that_they_have_ended` in `crates/flows/tests/slot/queries.rs`
 - `a_socket_that_has_made_many_lookups_is_not_remapped_by_a_failover` in `crates/sim/tests/races/successors.rs`, and the cases `dns-socket` and `dns-socket:with-leader`
 - `the_seed_in_which_a_socket_makes_real_lookups_across_a_failover_passes` in `crates/sim/tests/seeds.rs`

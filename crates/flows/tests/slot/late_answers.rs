@@ -151,11 +151,12 @@ fn nor_if_the_hold_down_has_only_just_been_raised_above_that_timeout() {
 
 #[test]
 fn successors_must_wait_so_long_until_the_older_flows_and_their_hold_downs_have_ended() {
-    let [before, after] = [30, 120].map(|seconds| with_brief_udp(Duration::from_secs(seconds)));
-    let must_wait =
-        |tier: &Tier| tier.slots.iter().any(|slot| slot.seek_lowered_timeouts(0, &tier.cx).is_some());
-    let mut owner = Tier::following(Start::Fresh, &table_after(8, &[&before]));
-    open_64_000(&mut owner, 0);
+    let [before, after] = [30, 120].map(|it| Config { slots: 1, ..with_brief_udp(Duration::from_secs(it)) });
+    // The search takes a few steps, and does not go past what it finds.
+    let must_wait = |tier: &Tier| {
+        (0..1000).try_fold(0, |from, _| tier.slots[0].seek_lowered_timeouts(from, &tier.cx)).is_some()
+    };
+    let (mut owner, _) = crate::moving::with_ports_in_any_eighth(&before, |tier| open_64_000(tier, 0));
     assert!(!must_wait(&owner));
     owner.configure(&after);
     for expected in [true, true, true, false] {

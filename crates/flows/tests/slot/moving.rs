@@ -33,6 +33,17 @@ pub fn moved(mut from: Tier, config: &Config, transit: Duration) -> Tier {
     to
 }
 
+/// A tier whose flows have ports in every eighth, as those that opened in format 8 may. They are opened under another key,
+/// which orders the eighths differently. The tier must have one slot.
+pub fn with_ports_in_any_eighth<T>(config: &Config, open: impl FnOnce(&mut Tier) -> T) -> (Tier, T) {
+    let mut other = Tier::new(&Config { hash_key: config.hash_key.map(|half| !half), ..config.clone() });
+    let (opened, mut tier) = (open(&mut other), Tier::new(config));
+    other.slots[0].begin_export();
+    let patch = export(&mut other.slots[0], other.cx.now, usize::MAX);
+    tier.slots[0].import(&patch, &tier.cx.policy, tier.cx.now).unwrap();
+    (tier, opened)
+}
+
 #[test]
 fn a_lifetime_is_never_shortened_and_a_quarantine_moves_along() {
     let config = config(4);

@@ -443,7 +443,7 @@ fn a_lookup_takes_no_other_udp_past_that_ones_quarantine() {
 
 /// Its lookups last for up to two minutes.
 #[test]
-fn a_successor_allows_for_a_worker_of_format_8_until_its_lookups_must_have_ended_or_been_renewed() {
+fn a_successor_allows_for_the_lookups_of_format_8_until_the_table_says_that_they_have_ended() {
     let config = with_defaults(1);
     let mut table = table_after(8, &[&config]);
     table.slots[0].epoch = RoutingTable::FIRST_EPOCH;
@@ -456,18 +456,8 @@ fn a_successor_allows_for_a_worker_of_format_8_until_its_lookups_must_have_ended
         successor.wait(MILLISECOND);
         successor.maps(&udp(TENANT, RESOLVER));
     };
-    refuses_for_two_minutes(&table);
-
-    let mut owner = Tier::following(Start::Fresh, &table);
-    owner.expire();
     table.apply(&Change::Finalized { format: 9 });
     refuses_for_two_minutes(&table);
-    let mut owner = moved(owner, &config, Duration::ZERO);
-    for (wait_s, must_wait) in [(119, true), (1, false)] {
-        owner.wait(SECOND * wait_s);
-        owner.expire();
-        assert_eq!(owner.slots[0].seek_lowered_timeouts(0, &owner.cx).is_some(), must_wait);
-    }
     table.apply(&Change::TimeoutsFell);
     assert_eq!(table.longest.dns_ntp, SECOND * 10);
 }

@@ -226,8 +226,10 @@ fn any_number_of_successors_let_clients_in_if_the_slot_is_clean_in_between() {
 /// The flows that have the wrong ports last for an hour, and then their servers go on for another.
 #[test]
 fn a_slot_of_an_upgraded_tier_is_not_clean_while_a_flow_of_format_8_or_its_server_goes_on() {
-    let (mut table, mut tier) = found(8, &one_vip());
-    let ports = Vec::from_iter((0..9000).map(|n| tier.maps(&udp(nth_of_many(TENANT, n), SERVER))));
+    let (mut table, _) = found(8, &one_vip());
+    let (mut tier, ports) = crate::moving::with_ports_in_any_eighth(&one_vip(), |tier| {
+        Vec::from_iter((0..9000).map(|n| tier.maps(&udp(nth_of_many(TENANT, n), SERVER))))
+    });
     let (stream, timeout) = (udp(SERVER, ports[8999]), table.config.timeouts.udp);
     tier.expire();
     table.apply(&Change::Finalized { format: 9 });

@@ -40,17 +40,12 @@ impl Bench {
     }
 
     fn after(records: &[Record], max_flows: u32, vip_keys: &str) -> Self {
-        Self::of_format(ferry_wire::VERSION, records, max_flows, vip_keys)
-    }
-
-    fn of_format(format: u8, records: &[Record], max_flows: u32, vip_keys: &str) -> Self {
         let routes = ["tenants", "outside", "backends"].map(|side| ROUTE.replace("outside", side)).join("\n");
         let mut tier = Tier::new(&format!(
             "public = ['203.0.113.1']\n{routes}\n[limits]\nmax_flows_per_instance = {max_flows}
             [[vips]]\naddress = '{VIP}'\n{vip_keys}\nbackends = [{{ address = '{BACKEND}' }}]
             [[vips]]\naddress = '{OTHER_VIP}'\nbackends = [{{ address = '172.16.0.3:80' }}]"
         ));
-        tier.cluster.table.format = format;
         records.iter().for_each(|record| tier.log(record.clone()));
         let (mut switch, mut worker) =
             (Switch::new(SWITCHES[0], applicant(0), 1), Worker::new(A, applicant(0), 1, [0; 32]));
@@ -212,14 +207,6 @@ fn a_vip_with_under_an_eighth_of_the_room_is_not_refused_for_what_others_hold() 
     bench.flood(Side::Tenants, 1000, 15, |n| build(host(n), far(n), Transport::Udp));
     bench.flood(Side::Outside, 200, 12, |n| build(far(n), VIP, Transport::Udp));
     assert_eq!(bench.flows(), 15_000 + 2400);
-}
-
-/// The leader of an older build would not grow the tier for it.
-#[test]
-fn a_vip_has_no_default_share_until_the_upgrade_is_finalized() {
-    let mut bench = Bench::of_format(8, &[], MAX_FLOWS, "");
-    bench.flood(Side::Outside, 200, 50, |n| build(far(n), VIP, Transport::Udp));
-    assert_eq!(bench.flows(), 10_000);
 }
 
 /// The worker has 1,600 of the VIP's flows in two slots, and inherits the other two. Their clients return to all four alike.

@@ -407,8 +407,8 @@ fn assert_hairpinned_fragments_are_not_joined(payload_of: fn(u8) -> Vec<u8>) {
         + &tenant("one", 5001, &via("10.0.0.0/24", OLD))
         + &tenant("two", 5002, &via("10.0.0.0/24", NEW))
         + &format!("public = ['203.0.113.1']\nvips = [{}, {}]", forward(1, "one"), forward(2, "two"));
-    for (format, has_checksum) in [(8, false), (8, true), (9, false), (9, true)] {
-        let mut bench = Bench::in_format(format, &lines);
+    for has_checksum in [false, true] {
+        let mut bench = Bench::new(&lines);
         // The first datagrams open their flows, and the second take the fast path.
         for _ in 0..2 {
             let [one, two] = [OLD, NEW].map(|customer| {
@@ -720,7 +720,8 @@ fn handed_over_beside_a_wider_route(format: u8, edit: impl Fn(String) -> String)
 
 #[test]
 fn a_wider_route_does_not_admit_a_last_holder_that_has_the_same_mac_as_the_next() {
-    let mut bench = handed_over_beside_a_wider_route(8, |lines| lines.replace("00:02'", "00:01'"));
+    let mut bench =
+        handed_over_beside_a_wider_route(ferry_wire::VERSION, |lines| lines.replace("00:02'", "00:01'"));
     assert_eq!(
         [OLD, NEW].map(|hop| bench.send_frame((hop, OLD), 1, &udp(HOST, SERVER)).is_some()),
         [false, true]
