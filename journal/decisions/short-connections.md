@@ -29,6 +29,18 @@ It now searches up to three times. A hint says which sector to look in, which by
 An independent test found a wrong answer in the first version that was merged. A client that opened again from the same port took its old record over in place, so the first connection left no hold-down.
 The second closed cleanly, a stranger got the port, and the first one's late data reached that stranger. A restart that the server accepts now holds the port down with no note.
 
+## Only after a close that the client began
+
+The first release took a port early whoever had closed first, and relied on the server to accept a SYN in TIME-WAIT, or else a reset. [Connections hung](../bugs/reuse-hangs.md). The runs above, which took 96 s
+for 45, had probably shown that already, and it was put down to the busy machine.
+
+| idea | why not |
+| --- | --- |
+| Exempt the reset from the limit on strays, and give the SYN another port when the server answers twice for the old connection. | It mends Linux's servers. One that drops the SYN in silence would still hold each client for a second or more, and only a client that retransmits when prompted is quick. |
+| Wait out the server's TIME-WAIT. | Nothing says how long that is: 60 s on Linux, and four minutes by the RFC. |
+| Take early reuse out. | It would refuse the many clients that close first, and whose servers keep nothing. |
+| **Take a port early only if the server closed second,** and keep the first idea for when its own FIN was lost unseen. | Chosen. It asks nothing of the server. |
+
 ## Cost
 
 Not timed. Each clean close of a translated connection works out the order of its ports, to see whether it needs a note. A note is 18 bytes. A SYN that takes a port early has first looked in vain at about 100 free ones.

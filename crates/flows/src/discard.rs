@@ -75,7 +75,7 @@ reasons! {
     TcpFlags = "tcp_flags",
     /// A TCP sequence or acknowledgement number that the other end would not accept.
     TcpWindow = "tcp_window",
-    /// It would begin a connection on the ports of one that it may not replace. Its sender is asked to reset that first.
+    /// It would begin a connection on the ports of one that it may not replace, or it answers a SYN for such a one.
     OldConnection = "old_connection",
     /// It is from a tenant whose route has been removed.
     RouteRemoved = "route_removed",

@@ -27,9 +27,7 @@ pub fn explain(reason: &str) -> Option<&'static str> {
         "no_vip" => "no VIP has that address, port and protocol",
         "no_voters" => "the tier is still starting",
         "not_ipv4" => "it is not IPv4, and no IPv6 VIP or route is for it",
-        "old_connection" => {
-            "an earlier connection still has its ports, and its sender is asked to reset that"
-        }
+        "old_connection" => "an earlier connection still has its ports, and must be reset first",
         "open" => "its instance is overloaded, and sheds the heaviest senders' packets; scale out",
         "owner_died" => "the instance that it was sent to has died",
         "port_quota" => "the tenant holds its max_ports",

@@ -1,11 +1,12 @@
 //! Using a port towards the same server before its hold-down has ended, when its last connections closed cleanly.
 //!
-//! RFC 6888 REQ-8 allows that to a NAT that tracks TCP. The sequence space is cut into *sectors*, and a clean close notes the
-//! one in which the client's numbers lay. A SYN takes such a port only if its own number is well ahead of that. Then:
+//! RFC 6888 REQ-8 allows that to a NAT that tracks TCP. A close is *clean* only if the client's FIN came first, and both were
+//! acknowledged. The server then keeps no TIME-WAIT, in which it might ignore or hold up the next SYN.
 //!
-//! - A late segment of the old server's acknowledges a number that is far from any of the new client's, and so does not pass.
-//!   A reset or a bare SYN need acknowledge nothing, so on such a port those pass only if they are surely the new server's.
-//! - A server in TIME-WAIT takes the SYN for a new connection (RFC 1122, section 4.2.2.13).
+//! The sequence space is cut into *sectors*, and a clean close notes the
+//! one in which the client's numbers lay. A SYN takes such a port only if its own number is well ahead of that. A late
+//! segment of the old server's then acknowledges a number that is far from any of the new client's, and so does not pass.
+//! A reset or a bare SYN need acknowledge nothing, so on such a port those pass only if they are surely the new server's.
 
 use std::cell::Cell;
 use std::net::SocketAddrV4;
@@ -44,6 +45,8 @@ const MANY_ADDRESSES: usize = 16;
 
 /// How often a search begins again, if it has met ports with notes and none suits.
 const SEARCHES: usize = 3;
+/// A search costs as much as some hundred packets do, so a worker makes only so many a second, whoever asks.
+const SEARCHES_PER_S: u32 = 2000;
 
 /// For a translated flow that has ended, before its port is held down.
 #[inline]
@@ -142,7 +145,7 @@ impl Slot {
         if key.kind != Kind::NatTcp || self.keeps_ports_from(key, cx) {
             return None;
         }
-        let (Context { policy, random, .. }, server) = (cx, key.tuple.destination);
+        let (Context { policy, random, early_reuse_searches, now, .. }, server) = (cx, key.tuple.destination);
         let (best, has_met_notes) = (Cell::new(None::<(Deadline, SocketAddrV4)>), Cell::new(false));
         let consider = |port| {
             let pair = Pair::new(port, server, policy);
@@ -158,7 +161,7 @@ impl Slot {
             false
         };
         let order = policy.port_order(self.id, key.kind, server, self.deaths);
-        for _ in 0..SEARCHES {
+        for _ in (0..SEARCHES).take_while(|_| early_reuse_searches.take(*now, SEARCHES_PER_S)) {
             self.ports.choose_for(key, order.into_iter(), policy, random, consider);
             if best.get().is_some() || !has_met_notes.get() {
                 break;

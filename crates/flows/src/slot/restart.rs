@@ -14,12 +14,24 @@ use crate::tcp::{Restart, Segment};
 use crate::{Context, Discard, Lookup, Policy};
 
 impl Slot {
-    /// Whether the packet is a new SYN, and the record's own was never answered. Then there is no connection to keep.
-    pub(super) fn is_superseded(&self, place: Place, lookup: &Lookup, payload: &[u8]) -> bool {
+    /// Whether the packet is a SYN that opens a flow afresh, in place of one that was never answered. A new SYN does. So does
+    /// a copy, if the port was taken early and its server has answered for an old connection: it may ignore resets (RFC 1337).
+    pub(super) fn is_superseded(
+        &self,
+        place: Place,
+        lookup: &Lookup,
+        payload: &[u8],
+        now_ns: u64,
+        policy: &Policy,
+    ) -> bool {
+        let Record { flow, tcp, .. } = self.table.get(place);
         lookup.key.kind.protocol() == Protocol::Tcp
             && lookup.key.way.is_from_client()
             && !lookup.is_error
-            && Segment::read(payload).is_ok_and(|it| self.table.get(place).tcp.is_superseded_by(&it))
+            && Segment::read(payload).is_ok_and(|it| {
+                tcp.is_superseded_by(&it)
+                    || tcp.repeats_prompted_syn(&it) && self.is_taken_early(flow, now_ns, policy)
+            })
     }
 
     /// Whether a new connection between this flow's ends may have its backend or its public port.

@@ -56,7 +56,7 @@ impl Slot {
         let answer_by = self.deadline_for_answer(place, way, segment, now_ns, cx);
         self.table
             .update(place, |record| track(record, way, segment, now_ns, &cx.policy.waits))
-            .inspect_err(|&why| self.prompt_after_old_answer(place, way, segment, why, cx))?;
+            .map_err(|why| self.prompt_after_old_answer(place, lookup, segment, why, cx))?;
         if let Some(deadline) = answer_by {
             self.table.update(place, |record| {
                 record.tcp.note_retransmission();
@@ -69,21 +69,24 @@ impl Slot {
         Ok(())
     }
 
-    /// A server that still has an earlier connection, as in TIME_WAIT, answers a SYN with that one's last ACK. It is reset,
-    /// and will take the next SYN.
+    /// A server that still has an earlier connection, as in TIME-WAIT, answers a SYN with that one's last ACK. It is reset,
+    /// and the client is prompted to send its SYN again. Each SYN earns one such reset, so no limit on strays applies to it.
     #[cold]
     fn prompt_after_old_answer(
         &mut self,
         place: Place,
-        way: Way,
+        lookup: &Lookup,
         segment: &Segment,
         why: Discard,
         cx: &mut Context,
-    ) {
-        let is_answer = !way.is_from_client() && segment.is_bare_ack();
-        if why == Discard::NoFlow && is_answer && self.table.update(place, |it| it.tcp.take_prompt()) {
-            cx.prompt_client(self.id, self.table.get(place), self.aliases());
+    ) -> Discard {
+        let is_answer = why == Discard::NoFlow && !lookup.key.way.is_from_client() && segment.is_bare_ack();
+        if !is_answer || !self.table.update(place, |it| it.tcp.take_prompt()) {
+            return why;
         }
+        cx.prompt_client(self.id, self.table.get(place), self.aliases());
+        cx.write_challenge(self.aliases().real_tuple(lookup.key.tuple), segment.reset());
+        Discard::OldConnection
     }
 }
 

@@ -105,7 +105,7 @@ impl Slot {
         let (place, was_open) = match found.filter(|&place| !self.end_if_removed(place, now_ns, cx)) {
             Some(place)
                 if self.is_open(place, cx.due(now_ns))
-                    && !self.is_superseded(place, lookup, payload)
+                    && !self.is_superseded(place, lookup, payload, now_ns, &cx.policy)
                     && !self.is_drained(place, lookup, payload, cx) =>
             {
                 (place, true)

@@ -203,12 +203,25 @@ fn nor_does_one_whose_server_has_the_port_in_time_wait() {
     {
         let (mut tier, syn) = (Tier::new(&config(1)), tcp(client, target, SYN, NEW, 0));
         let Seen { source, destination, .. } = tier.forwards(inside, &syn, other);
-        tier.answers(other, &tcp(destination, source, ACK, 5002, 1002), Discard::NoFlow).reset();
+        tier.answers(other, &tcp(destination, source, ACK, 5002, 1002), Discard::OldConnection).reset();
         assert_eq!(prompted(&mut tier, inside, client), NEW);
         tier.forwards(inside, &tcp(client, target, RST, NEW, 0), other);
         assert_eq!(tier.forwards(inside, &syn, other).source, source);
         tier.forwards(other, &tcp(destination, source, SYN_ACK, 9000, NEW + 1), inside);
     }
+}
+
+#[test]
+fn that_server_is_reset_however_many_strays_have_been_answered() {
+    let mut tier = Tier::new(&config(1));
+    let port = tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
+    let stray = tcp(CLIENT, port, ACK, 1, 1);
+    assert!((0..100_000).any(|_| tier.send(Outside, &stray).0 == Verdict::Discard(Discard::RateLimited)));
+    let old = tcp(SERVER, port, ACK, 5002, 1002);
+    let reset = tier.answers(Outside, &old, Discard::OldConnection).transport.tcp().unwrap();
+    assert!(reset.rst && reset.sequence_number == 1002);
+    // Only the SYN has earned an answer.
+    assert_eq!(tier.send(Outside, &old).0, Verdict::Discard(Discard::RateLimited));
 }
 
 /// Both ends have lost the old connection without a word, and the firewalls of both drop the challenges.
@@ -560,8 +573,8 @@ fn one_syn_draws_one_ack_from_the_tier_however_many_the_server_sends() {
     let mut tier = Tier::new(&config(1));
     let port = tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
     let mut numbers = Vec::new();
-    for _ in 0..3 {
-        tier.answers(Outside, &tcp(SERVER, port, ACK, 5002, 1002), Discard::NoFlow).reset();
+    for why in [Discard::OldConnection, Discard::NoFlow, Discard::NoFlow] {
+        tier.answers(Outside, &tcp(SERVER, port, ACK, 5002, 1002), why).reset();
         numbers.extend(tier.notices().into_iter().map(|(_, it)| it.transport.tcp().unwrap().sequence_number));
     }
     assert!(numbers.len() == 1, "one SYN drew ACKs numbered {numbers:x?}");
@@ -572,8 +585,8 @@ fn each_copy_of_the_syn_draws_one_more_wherever_the_slot_has_moved() {
     let mut tier = Tier::new(&config(1));
     for _ in 0..3 {
         let port = tier.maps(&tcp(TENANT, SERVER, SYN, NEW, 0));
-        for expected in [1, 0] {
-            tier.answers(Outside, &tcp(SERVER, port, ACK, 5002, 1002), Discard::NoFlow).reset();
+        for (expected, why) in [(1, Discard::OldConnection), (0, Discard::NoFlow)] {
+            tier.answers(Outside, &tcp(SERVER, port, ACK, 5002, 1002), why).reset();
             assert_eq!(tier.notices().len(), expected);
             tier = moved(tier, &config(1), MILLISECOND);
         }

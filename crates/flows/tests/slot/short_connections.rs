@@ -38,9 +38,23 @@ fn connect(tier: &mut Tier, client: SocketAddrV4, first: u32) -> Option<SocketAd
 }
 
 fn close(tier: &mut Tier, client: SocketAddrV4, port: SocketAddrV4, first: u32) {
-    tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, SERVERS_FIRST + 1, first.wrapping_add(1)), Tenants);
-    tier.maps(&tcp(client, SERVER, FIN_ACK, first.wrapping_add(1), SERVERS_FIRST + 2));
-    tier.forwards(Outside, &tcp(SERVER, port, ACK, SERVERS_FIRST + 2, first.wrapping_add(2)), Tenants);
+    tier.maps(&tcp(client, SERVER, FIN_ACK, first.wrapping_add(1), SERVERS_FIRST + 1));
+    tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, SERVERS_FIRST + 1, first.wrapping_add(2)), Tenants);
+    tier.maps(&tcp(client, SERVER, ACK, first.wrapping_add(2), SERVERS_FIRST + 2));
+}
+
+fn server_closes(tier: &mut Tier, client: SocketAddrV4, port: SocketAddrV4, first: u32) {
+    tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, SERVERS_FIRST + 1, first + 1), Tenants);
+    tier.maps(&tcp(client, SERVER, FIN_ACK, first + 1, SERVERS_FIRST + 2));
+    tier.forwards(Outside, &tcp(SERVER, port, ACK, SERVERS_FIRST + 2, first + 2), Tenants);
+}
+
+/// The client's FIN passes first, but the server's was already on its way.
+fn both_close(tier: &mut Tier, client: SocketAddrV4, port: SocketAddrV4, first: u32) {
+    tier.maps(&tcp(client, SERVER, FIN_ACK, first + 1, SERVERS_FIRST + 1));
+    tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, SERVERS_FIRST + 1, first + 1), Tenants);
+    tier.forwards(Outside, &tcp(SERVER, port, ACK, SERVERS_FIRST + 2, first + 2), Tenants);
+    tier.maps(&tcp(client, SERVER, ACK, first + 2, SERVERS_FIRST + 2));
 }
 
 fn reset(tier: &mut Tier, client: SocketAddrV4, _: SocketAddrV4, first: u32) {
@@ -87,6 +101,43 @@ fn no_port_is_taken_early_after_a_reset_or_by_udp() {
         .map(|n| udp(nth(TENANT, n), SERVER))
         .find(|it| tier.cx.policy.steer(Tenants, it).unwrap().0 == 0);
     tier.answers(Tenants, &datagram.unwrap(), Discard::PortsFull);
+}
+
+/// What a server does with a SYN in TIME-WAIT is its own affair, and the client might hang.
+#[test]
+fn nor_where_the_server_may_be_in_time_wait() {
+    for end in [server_closes, both_close] {
+        let (mut tier, mut clients, _) = worn_out(end);
+        assert_eq!(connect(&mut tier, clients.next().unwrap(), GIB), None);
+    }
+}
+
+/// Its own FIN was lost before it came here, so it closed first unseen. And it ignores resets.
+#[test]
+fn a_syn_that_finds_its_server_in_time_wait_all_the_same_gets_another_port_or_a_refusal() {
+    let (mut tier, mut clients, _) = worn_out(close);
+    let (syn, mut tried) = (tcp(clients.next().unwrap(), SERVER, SYN, GIB, 0), Vec::new());
+    while let (Verdict::Forward(Outside), sent) = tier.send(Tenants, &syn) {
+        let port = Seen::read(&sent).source;
+        assert!(!tried.contains(&port), "the client would hang on {port}");
+        tried.push(port);
+        tier.answers(Outside, &tcp(SERVER, port, ACK, SERVERS_FIRST + 2, 2), Discard::OldConnection).reset();
+        assert_eq!(tier.notices().len(), 1, "the client must wait for its timer");
+    }
+    assert!(!tried.is_empty());
+    tier.answers(Tenants, &syn, Discard::PortsFull).reset();
+}
+
+/// SYNs that no port suits cost three searches each, and soon use up the worker's.
+#[test]
+fn a_worker_makes_only_so_many_searches_a_second() {
+    let (mut tier, mut clients, _) = worn_out(close);
+    for client in clients.by_ref().take(700) {
+        assert_eq!(connect(&mut tier, client, 0), None);
+    }
+    assert_eq!(connect(&mut tier, clients.next().unwrap(), GIB), None);
+    tier.wait(MILLISECOND * 2);
+    assert!(connect(&mut tier, clients.next().unwrap(), GIB).is_some());
 }
 
 #[test]

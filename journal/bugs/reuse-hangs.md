@@ -1,0 +1,26 @@
++++
+status = "mended"
++++
+
+# reuse-hangs: short connections hang on a port that their server has in TIME-WAIT
+
+## How it showed
+In two independent tests at 2c715550. One Linux client made 1,200 to 2,000 connections a second through one address to one Linux server, which closed first. Once the ports came round, thousands of connections
+waited for over a second, and many for over 30. With `net.ipv4.tcp_rfc1337` on the server none of those recovered. ad4df48b had refused them at once.
+
+## Cause
+A port was taken early after any close with two acknowledged FINs, so the server often had it in TIME-WAIT. If the new SYN's timestamp was older than the last, the server answered with its old ACK.
+The tier relied on a reset to clear that. But the reset shared the limit on answers to strays, a server may ignore it, and each copy of the SYN kept the same port.
+
+## Fix
+A port is taken early only if the server is known to have no TIME-WAIT: its FIN acknowledged the client's. [The decision](../decisions/short-connections.md#only-after-a-close-that-the-client-began) has the other options.
+
+A server may still have an old connection, if its own FIN or the last ACK was lost. The reset for its answer is earned by the client's SYN, and no limit on strays applies to it. If the port was taken early, the next copy of the SYN gets another or is refused.
+
+## Cost
+Towards a server that closes first, an address carries about 500 new connections a second again, and the rest are refused at once.
+
+## Tests
+- `nor_where_the_server_may_be_in_time_wait` in `crates/flows/tests/slot/short_connections.rs`
+- `a_syn_that_finds_its_server_in_time_wait_all_the_same_gets_another_port_or_a_refusal` in `crates/flows/tests/slot/short_connections.rs`
+- `that_server_is_reset_however_many_strays_have_been_answered` in `crates/flows/tests/slot/restarts.rs`
