@@ -11,10 +11,7 @@ In an independent test at 2c715550. A tenant had closed a connection on each of 
 Each SYN that found no free port searched three times for one to take early. That took over 60 µs, against 4 µs for a SYN to another server.
 
 ## Fix
-A worker makes at most 2,000 such searches a second, which is about 4% of a core. A SYN that comes when they are used up is refused at once.
-
-## Cost
-The searches are shared, so one tenant can use them up. Another then has only the ports that have rested for the whole hold-down.
+The searches went with [early reuse](../decisions/short-connections.md#why-it-was-taken-out).
 
 ## Tests
-- `a_worker_makes_only_so_many_searches_a_second` in `crates/flows/tests/slot/short_connections.rs`
+- `a_syn_that_finds_only_ports_that_are_held_down_is_refused_at_once` in `crates/flows/tests/slot/short_connections.rs`

@@ -13,14 +13,13 @@ A port was taken early after any close with two acknowledged FINs, so the server
 The tier relied on a reset to clear that. But the reset shared the limit on answers to strays, a server may ignore it, and each copy of the SYN kept the same port.
 
 ## Fix
-A port is taken early only if the server is known to have no TIME-WAIT: its FIN acknowledged the client's. [The decision](../decisions/short-connections.md#only-after-a-close-that-the-client-began) has the other options.
+No port is taken early. [The decision](../decisions/short-connections.md#why-it-was-taken-out) has the other options.
 
-A server may still have an old connection, if its own FIN or the last ACK was lost. The reset for its answer is earned by the client's SYN, and no limit on strays applies to it. If the port was taken early, the next copy of the SYN gets another or is refused.
+A server may still have an old connection, if its TIME-WAIT outlasts the hold-down or its client comes back from the same port. The reset for its answer is earned by the client's SYN, and no limit on strays applies to it.
 
 ## Cost
-Towards a server that closes first, an address carries about 500 new connections a second again, and the rest are refused at once.
+An address carries about 500 new connections a second to one server again, and the rest are refused at once.
 
 ## Tests
-- `nor_where_the_server_may_be_in_time_wait` in `crates/flows/tests/slot/short_connections.rs`
-- `a_syn_that_finds_its_server_in_time_wait_all_the_same_gets_another_port_or_a_refusal` in `crates/flows/tests/slot/short_connections.rs`
+- `a_syn_that_finds_only_ports_that_are_held_down_is_refused_at_once` in `crates/flows/tests/slot/short_connections.rs`
 - `that_server_is_reset_however_many_strays_have_been_answered` in `crates/flows/tests/slot/restarts.rs`

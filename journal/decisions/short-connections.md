@@ -1,5 +1,7 @@
 # A port that closed cleanly may serve its server again sooner
 
+This was released in 2c715550, and [has since been taken out](#why-it-was-taken-out).
+
 **The problem.** A tenant made 1,000 requests a second to one server, each on a new connection, and 47% were refused with 500 ports in use. Each port rested for two minutes towards that server.
 
 **What must hold.** No late segment may reach the port's next client, and a stock server in TIME-WAIT must accept the new connection. The tier does not rewrite sequence numbers, but it can choose the port to fit the SYN's.
@@ -29,7 +31,7 @@ It now searches up to three times. A hint says which sector to look in, which by
 An independent test found a wrong answer in the first version that was merged. A client that opened again from the same port took its old record over in place, so the first connection left no hold-down.
 The second closed cleanly, a stranger got the port, and the first one's late data reached that stranger. A restart that the server accepts now holds the port down with no note.
 
-## Only after a close that the client began
+## Why it was taken out
 
 The first release took a port early whoever had closed first, and relied on the server to accept a SYN in TIME-WAIT, or else a reset. [Connections hung](../bugs/reuse-hangs.md). The runs above, which took 96 s
 for 45, had probably shown that already, and it was put down to the busy machine.
@@ -38,8 +40,10 @@ for 45, had probably shown that already, and it was put down to the busy machine
 | --- | --- |
 | Exempt the reset from the limit on strays, and give the SYN another port when the server answers twice for the old connection. | It mends Linux's servers. One that drops the SYN in silence would still hold each client for a second or more, and only a client that retransmits when prompted is quick. |
 | Wait out the server's TIME-WAIT. | Nothing says how long that is: 60 s on Linux, and four minutes by the RFC. |
-| Take early reuse out. | It would refuse the many clients that close first, and whose servers keep nothing. |
-| **Take a port early only if the server closed second,** and keep the first idea for when its own FIN was lost unseen. | Chosen. It asks nothing of the server. |
+| Take a port early only if the server closed second, and so has no TIME-WAIT, with 2,000 searches a second for each worker. | Built, as the commit "Take a port early only if its server closed second". Of 94,000 requests at 2,000 a second none took over 0.9 s. But it keeps [the wrong answers](../bugs/early-reuse-late-data.md): a record cannot count wraps, and a new connection can always send enough to reach an old one's numbers. To close those, every segment of such a flow would have to leave the fast path. |
+| **Take early reuse out.** | Chosen. A port that has rested for the whole hold-down needs no argument about numbers or servers. |
+
+A flow that a worker of 2c715550 opened on such a port may move to a new worker during an upgrade. For the rest of that hold-down it is then protected by its windows alone, as a successor's flows are.
 
 ## Cost
 

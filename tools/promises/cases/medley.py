@@ -47,6 +47,8 @@ NAT_LOG = {"FERRY_NAT_LOG": "nat", "FERRY_CLOCK_ERROR": "0s"}
 SEED = int(os.environ.get("MEDLEY_SEED", "1"))
 INSTANCES = [f"instance-{n}" for n in range(4)]
 Span = tuple[float, float]
+# Ports come round within a case, and yet later than any late segment.
+SHORT_HOLD_DOWN = 'timeouts.port_hold_down = "15s"'
 
 
 def tier(env: dict[str, str], slots: int = 1024, program: str | None = None, settings: str = "") -> Tier:
@@ -227,7 +229,7 @@ def scheduler() -> None:
 @case("medley:short-with-a-death", "B6 B7 B13 D11", 60, dies=True)
 def short(dies: bool) -> None:
     """Two tenants' short connections wear out an address of four ports a slot, and their server sends late segments."""
-    with tier(NAT_LOG, slots=16384) as t:
+    with tier(NAT_LOG, slots=16384, settings=SHORT_HOLD_DOWN) as t:
         add_tenant(t, "shared", 11)
         kinds = [Kind(f"vni-{vni}", vni, SERVER, (PUBLIC,), protocols=(TCP,), lives=(0,)) for vni in (TENANTS, 11)]
         died = math.inf

@@ -22,6 +22,7 @@ from .medley import (
     INSTANCES,
     NAT_LOG,
     SEED,
+    SHORT_HOLD_DOWN,
     Span,
     add_tenant,
     carried,
@@ -201,7 +202,7 @@ def restore(is_large: bool) -> None:
 def short() -> None:
     """Short connections wear out their ports all through an upgrade, and then a folded tenant's do, through a death."""
     new, died = os.environ["FERRY"], math.inf
-    with tier(NAT_LOG | {"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}, 16384, os.environ["OLD_FERRY"]) as t:
+    with tier(NAT_LOG | {"FERRY_ETCD": os.environ["OLD_FERRY_ETCD"]}, 16384, os.environ["OLD_FERRY"], SHORT_HOLD_DOWN) as t:
         add_tenant(t, "shared", 11)
         kinds = [Kind(f"vni-{vni}", vni, SERVER, (PUBLIC,), protocols=(TCP,), lives=(0,)) for vni in (TENANTS, 11)]
         with Crowd(t, kinds, rate=700, seed=SEED, replays=True) as crowd:

@@ -3,7 +3,7 @@
 use ferry_wire::SlotId;
 
 use super::eighths::would_surprise_successor;
-use super::{Slot, backend_streams, backends, clean, early_reuse, free_port};
+use super::{Slot, backend_streams, backends, clean, free_port};
 use crate::Context;
 use crate::ports::Ports;
 use crate::quarantine::Quarantine;
@@ -67,7 +67,6 @@ pub(super) fn end_flow(
     }
     clean::note_end(ports, slot, deaths, record, cx);
     if record.flow.kind.is_nat() {
-        early_reuse::note_close(ports, slot, deaths, record, now_ns, cx);
         ports.hold_down(record, now_ns, cx);
     } else {
         backend_streams::note(ports, record, &cx.policy);

@@ -7,36 +7,19 @@
 
 use ferry_wire::packet::Protocol;
 
-use super::{Slot, early_reuse};
-use crate::record::{Flow, Record};
+use super::Slot;
+use crate::record::Record;
 use crate::table::Place;
 use crate::tcp::{Restart, Segment};
-use crate::{Context, Discard, Lookup, Policy};
+use crate::{Context, Discard, Lookup};
 
 impl Slot {
-    /// Whether the packet is a SYN that opens a flow afresh, in place of one that was never answered. A new SYN does. So does
-    /// a copy, if the port was taken early and its server has answered for an old connection: it may ignore resets (RFC 1337).
-    pub(super) fn is_superseded(
-        &self,
-        place: Place,
-        lookup: &Lookup,
-        payload: &[u8],
-        now_ns: u64,
-        policy: &Policy,
-    ) -> bool {
-        let Record { flow, tcp, .. } = self.table.get(place);
+    /// Whether the packet is a new SYN, and the record's own was never answered. Then there is no connection to keep.
+    pub(super) fn is_superseded(&self, place: Place, lookup: &Lookup, payload: &[u8]) -> bool {
         lookup.key.kind.protocol() == Protocol::Tcp
             && lookup.key.way.is_from_client()
             && !lookup.is_error
-            && Segment::read(payload).is_ok_and(|it| {
-                tcp.is_superseded_by(&it)
-                    || tcp.repeats_prompted_syn(&it) && self.is_taken_early(flow, now_ns, policy)
-            })
-    }
-
-    /// Whether a new connection between this flow's ends may have its backend or its public port.
-    pub(super) fn may_succeed(&self, flow: &Flow, now_ns: u64, policy: &Policy) -> bool {
-        policy.would_choose(flow, self.aliases()) && !self.is_taken_early(flow, now_ns, policy)
+            && Segment::read(payload).is_ok_and(|it| self.table.get(place).tcp.is_superseded_by(&it))
     }
 
     /// Stops a restart that may not take the record over, so that a later copy of the SYN opens a flow afresh.
@@ -55,12 +38,8 @@ impl Slot {
             return Err(Discard::NoFlow);
         }
         let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
-        if restart == Restart::Accepted {
-            early_reuse::note_restart(&mut self.ports, flow, now_ns, &cx.policy);
-        }
-        let may_share = tcp.has_asked_in_vain()
-            && self.may_succeed(flow, now_ns, &cx.policy)
-            && !self.quarantine.wants_proof(now_ns);
+        let may_succeed = cx.policy.would_choose(flow, self.aliases());
+        let may_share = tcp.has_asked_in_vain() && may_succeed && !self.quarantine.wants_proof(now_ns);
         match restart {
             Restart::Accepted if tcp.seems_live() && may_share => {
                 self.table.update(place, |record| record.tcp.stop_following());
@@ -73,7 +52,7 @@ impl Slot {
                 Err(self.challenge(place, lookup, cx))
             }
             Restart::Resent if tcp.seems_live() => Err(self.challenge(place, lookup, cx)),
-            _ if self.may_succeed(flow, now_ns, &cx.policy) => Ok(()),
+            _ if may_succeed => Ok(()),
             // The server is reset, like any that has no flow.
             Restart::Accepted => {
                 cx.prompt_client(self.id, self.table.get(place), self.aliases());

@@ -9,7 +9,7 @@ use crate::record::Record;
 use crate::table::Place;
 use crate::tcp::{Effect, Segment};
 use crate::timeouts::Waits;
-use crate::{Context, Discard, Lookup, Policy, lookup};
+use crate::{Context, Discard, Lookup, lookup};
 
 /// How long a flow lasts once a segment has crossed its reset, as in Linux's connection tracking.
 const CROSSED_RESET_LASTS_NS: u64 = 10_000_000_000;
@@ -23,16 +23,11 @@ impl Slot {
         lookup: &Lookup,
         payload: &[u8],
         now_ns: u64,
-        policy: &Policy,
     ) -> Result<(), Discard> {
-        let Record { flow, tcp, .. } = self.table.get(place);
+        let tcp = &self.table.get(place).tcp;
         let is_its_own = match lookup.key.way {
             Way::ToPublic if lookup.is_error => tcp.client_could_have_sent(lookup::quoted_sequence(payload)?),
-            Way::ToPublic => {
-                let segment = Segment::read(payload)?;
-                (!self.quarantine.wants_proof(now_ns) || tcp.is_proof(&segment))
-                    && !(tcp.may_be_of_any_client(&segment) && self.is_taken_early(flow, now_ns, policy))
-            }
+            Way::ToPublic => !self.quarantine.wants_proof(now_ns) || tcp.is_proof(&Segment::read(payload)?),
             Way::FromTenant | Way::ToVip | Way::FromBackend => true,
         };
         is_its_own.then_some(()).ok_or(Discard::TcpWindow)

@@ -105,7 +105,7 @@ impl Slot {
         let (place, was_open) = match found.filter(|&place| !self.end_if_removed(place, now_ns, cx)) {
             Some(place)
                 if self.is_open(place, cx.due(now_ns))
-                    && !self.is_superseded(place, lookup, payload, now_ns, &cx.policy)
+                    && !self.is_superseded(place, lookup, payload)
                     && !self.is_drained(place, lookup, payload, cx) =>
             {
                 (place, true)
@@ -115,7 +115,7 @@ impl Slot {
         let flow = &self.table.get(place).flow;
         let (to, exit) = (flow.leaving(way), flow.exit(way));
         match protocol {
-            Protocol::Tcp => self.check_connection(place, lookup, payload, now_ns, &cx.policy)?,
+            Protocol::Tcp => self.check_connection(place, lookup, payload, now_ns)?,
             Protocol::Udp | Protocol::Icmp => self.check_datagram(place, lookup, payload, now_ns, cx)?,
         }
         if lookup.is_error {
