@@ -233,8 +233,10 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [backend-stream](bugs/backend-stream.md): a backend's stream passed under another VIP's address
 - [blind-reset](bugs/blind-reset.md) (**open**): someone who could not see an idle connection could end it
+- [dear-early-reuse](bugs/dear-early-reuse.md): one tenant's SYNs to a worn-out server overload a worker
 - [dns-timeout](bugs/dns-timeout.md): `timeouts.dns_ntp` is silently capped by `timeouts.udp`
 - [drain-and-switch](bugs/drain-and-switch.md): a switch's crash reset the connections of a healthy backend that was draining
+- [early-reuse-late-data](bugs/early-reuse-late-data.md): a late segment reaches the next client of a port that was taken early
 - [forged-handshake](bugs/forged-handshake.md): someone who can forge both ends of a connection can end it without seeing it
 - [forged-odd-answers](bugs/forged-odd-answers.md): Forged packets in a resolver's name let finished lookups fill the pool
 - [forged-strays](bugs/forged-strays.md) (**open**): forged packets in a server's name keep tenants from that server
@@ -247,6 +249,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
+- [reuse-hangs](bugs/reuse-hangs.md): short connections hang on a port that their server has in TIME-WAIT
 - [reused-port](bugs/reused-port.md): a busy connection was reset if it reused a port about 274 s after the last
 - [router-hold](bugs/router-hold.md) (**limit**): a silent switch costs new flows until the router has left it
 - [same-mac](bugs/same-mac.md): a range's new holder with the same MAC address got the old holder's flows
