@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["N31"]
-harm = "outage"
+harm = "ended flows"
 summary = "A backend that was left out loses its open connections if thousands of others in its network are left out at once."
 when = "The table holds 8,192 ports of former backends. About 4,000 of them were left out within a minute, or nearly all still have connections."
 effect = "Its connections are ended, and both ends are told."

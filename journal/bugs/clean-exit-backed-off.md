@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["D65"]
-harm = "delay"
+harm = "wrong answer"
 summary = "An instance that left cleanly can be said to have failed, and is then left empty while the tier is short."
 when = "It has shown when every instance got SIGTERM at once, for a reason that is not known. It also shows if a spare gets SIGTERM while it reaches no leader and no switch."
 effect = "The status says that the instance has failed, and the tier avoids it for 30 s or more after its restart."

@@ -2,6 +2,8 @@
 status = "requirement"
 severity = "medium"
 breaks = ["B14"]
+harm = "delay"
+summary = "On a machine with more busy threads than cores, a move can pause flows for over 50 ms."
 when = "A machine has more busy threads than cores."
 effect = "A move can pause flows for over 50 ms."
 remedy = "Give each busy node its own cores with `FERRY_CORES`."

@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = []
-harm = "refusal"
+harm = "outage"
 summary = "A node that is cut off from the coordinators keeps a range's new holder waiting for as long as the cut lasts."
 when = "A range or a VIP changes hands while a switch or an instance is cut off from the coordinators alone."
 effect = "That node drops its share of the new holder's packets until the cut heals. If it is a switch, and the change gives a next hop in `edge.routes` new hosts, the new holder is served nowhere."

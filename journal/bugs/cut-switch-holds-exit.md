@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["D52", "D65"]
-harm = "delay"
+harm = "outage"
 summary = "An instance that has had SIGTERM does not exit while one switch is cut off from the leader."
 when = "A switch reaches the instances and not the leader, and an instance that has slots gets SIGTERM."
 effect = "The instance is emptied at once, but exits only when the cut ends. No packet is lost meanwhile."

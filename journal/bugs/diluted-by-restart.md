@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["B1", "D45"]
-harm = "outage"
+harm = "ended flows"
 summary = "If spares are filled during a network outage, and most switches and the coordinators then restart, instances that never died lose their connections."
 when = "Most serving instances are cut off, and spares are filled until they are no longer most. Most switches then restart, and so does the coordinator that leads afterwards."
 effect = "They are failed over before the 30 s are up, and their connections are reset."

@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["D47"]
-harm = "lost packets"
+harm = "ended flows"
 summary = "A fenced instance loses its connections even if it returns before its slots have gone to another."
 when = "An instance is cut off for over 2.2 s while others are not, and the log or most switches fail in the milliseconds between its fence and its successors."
 effect = "Its connections are reset, though it may be back before its slots have gone to another."

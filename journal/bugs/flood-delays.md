@@ -2,8 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D28"]
-harm = "delay"
-summary = "Beside a flood at one VIP, some requests of other tenants take over 50 ms."
+harm = "lost packets"
+summary = "Beside a flood at one VIP, some requests of other tenants take over 50 ms, and once a few got no answer."
 when = "A VIP is flooded at twice what its worker carries, and its slots move, or a switch or the worker stalls."
 effect = "During a drain, 7 to 19% of other tenants' requests take over 50 ms, where most take 14 otherwise. Some take half a second. In one run of 21 the longest took 1.4 s, and 5 of 4,479 got no answer, for a reason that is not known."
 remedy = "Limit the flood upstream."

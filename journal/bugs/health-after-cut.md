@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["D17"]
-harm = "refusal"
+harm = "wrong answer"
 summary = "After a long outage on a crowded host, healthy backends can be marked down."
 when = "All instances are cut off for about a minute while traffic goes on, and the host is short of cores."
 effect = "`ferry status` lists healthy backends as down as the backlog leaves. No connection was seen to lose its backend."

@@ -2,6 +2,8 @@
 status = "requirement"
 severity = "low"
 breaks = ["D65"]
+harm = "outage"
+summary = "A slot that brings over a quarter of a switch's retransmit buffer during a pause never moves, so a drain cannot complete."
 when = "One slot brings a switch over a quarter of `limits.switch_store_total` during a pause: over 1.3 Gbit/s at the least that is allowed."
 effect = "That slot's moves abort, so a drain cannot complete."
 remedy = "Keep the default, which covers 40 Gbit/s."

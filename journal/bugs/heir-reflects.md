@@ -3,9 +3,9 @@ status = "open"
 severity = "low"
 breaks = []
 harm = "security"
-summary = "For one UDP timeout a successor refuses every unknown datagram for a VIP with an ICMP error, which a forger can aim at a third party."
+summary = "After a failover, a forger can aim a successor's ICMP errors at a third party, and can keep the dead instance's resets from coming."
 when = "An instance has died within the last UDP timeout, which is two minutes by default."
-effect = "Its slots answer every unknown datagram for a VIP with an ICMP error, with no limit on the rate. A forger can aim those at a third party."
+effect = "Its slots answer every unknown datagram for a VIP with an ICMP error, with no limit on the rate. A forger can aim those at a third party. One who has used up a slot's resets can also keep a server, or the clients of one network, from getting theirs."
 remedy = "Filter forged sources at the outside router."
 +++
 

@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = ["D18"]
-harm = "lost packets"
+harm = "reordering"
 summary = "After an instance is cut off from the switches, flows change between healthy next hops, which can reorder their packets."
 when = "A route has several next hops and a health check, and an instance hears no switch for over half a second."
 effect = "For up to a second as the cut begins and as it ends, flows go to another healthy next hop. Where the paths differ in length, their packets may be reordered."

@@ -2,6 +2,8 @@
 status = "requirement"
 severity = "medium"
 breaks = ["D33", "D39"]
+harm = "outage"
+summary = "A slow link to an instance that is over half used can fall behind and never catch up."
 when = "A slow link from the switches to an instance is 65% used or more, or 50% with large packets."
 effect = "It can fall behind, after a stall or with none, and never catch up. Packets come ever later, until the switches' stores are full and drop them."
 remedy = "Give those links more room."

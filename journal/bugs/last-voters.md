@@ -2,6 +2,8 @@
 status = "limit"
 severity = "low"
 breaks = ["D32", "D54"]
+harm = "outage"
+summary = "If half of the switches are lost while no coordinator leads, all traffic stops until one does."
 when = "While no coordinator leads, half of the switches die for good, or are stopped while they hear no instance."
 effect = "All traffic stops until one leads."
 remedy = "Stop no switch for good during an outage of the log."

@@ -2,10 +2,10 @@
 status = "open"
 severity = "low"
 breaks = ["D49", "B16"]
-harm = "refusal"
-summary = "After a failover, a host that keeps calling from a port that was lately a backend's stays refused."
+harm = "wrong answer"
+summary = "After a failover, a host that keeps calling from a former backend's port stays refused. After two faults, that backend's stream can leave by the NAT."
 when = "An instance dies while a former backend's port still has UDP clients, or within five minutes of its last one or of its removal. The host sends UDP from that port to some server, and never pauses for `timeouts.udp`. A port that was left out under format 7 is affected at any time."
-effect = "In the dead instance's slots the port's calls are refused for two minutes, and that one until it pauses."
+effect = "In the dead instance's slots the port's calls are refused for two minutes, and that one until it pauses. If the only instance that sees a former backend's stream is not heard for five minutes and then dies, that stream is translated as a new call."
 remedy = "Call from another port, or pause for `timeouts.udp`."
 +++
 # After a failover, a host that keeps calling from a former backend's port stays refused

@@ -2,10 +2,10 @@
 status = "open"
 severity = "medium"
 breaks = ["B8"]
-harm = "delay"
-summary = "Under faults, audits find a few UDP packets of a VIP's flows that are refused too late."
+harm = "lost packets"
+summary = "Under faults, audits find a few UDP packets of a VIP's flows that are refused too late, or are lost for an unknown reason."
 when = "Nodes fail and slots move under load, and a backend sends to a flow that has expired."
-effect = "Up to about 130 packets in an audit neither come out nor are refused in time. All that were looked up were refused late."
+effect = "Up to about 130 packets in an audit neither come out nor are refused in time. All that were looked up were refused late, but a later audit lost 16 that have not been traced."
 remedy = "Give each node its own cores."
 +++
 
@@ -34,6 +34,8 @@ One of the 15 shares its flow with other missing packets, and is still called lo
 
 ## Cost
 None. The product has not changed, and the audit still fails, so this stays open.
+
+With that change in, `audit:mixed` still [counted 16 packets as lost](../runs/last-check-of-format-9.md) at c4185edd. They have not been traced.
 
 ## Tests
 - `TestAPacketIsRefusedLateAndNotLostOnlyIfEveryMissingOneHasARefusal` in `audit/check/packets_test.go`

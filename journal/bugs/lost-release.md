@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-harm = "delay"
+harm = "outage"
 summary = "If a move's two instances are cut apart just as it is released, its packets wait for a coordinator and the log."
 breaks = ["B14", "D32"]
 when = "The path from a move's source to its destination fails between the final copy and the release, and no coordinator leads or the log is slow."

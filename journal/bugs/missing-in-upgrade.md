@@ -2,6 +2,8 @@
 status = "requirement"
 severity = "medium"
 breaks = ["D104"]
+harm = "refusal"
+summary = "While a sync of the NAT log takes over a second, new NAT flows are refused."
 when = "The NAT log is on, and its disk takes over a second for a sync. In an upgrade from format 8, that begins to matter with the first new instance."
 effect = "The new instances refuse the NAT flows that open during the stall. Each client gets a reset or an ICMP error, and open flows go on."
 remedy = "Give the NAT log a disk of its own, or set `FERRY_NAT_LOG_WAIT=false`."

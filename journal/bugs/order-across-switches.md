@@ -2,6 +2,8 @@
 status = "limit"
 severity = "low"
 breaks = ["B9"]
+harm = "reordering"
+summary = "One flow's packets can be reordered if they enter by different switches."
 when = "One flow's packets enter by different switches."
 effect = "They can leave out of order."
 remedy = "Have the router choose switches by flow, as ECMP does."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-harm = "refusal"
+harm = "wrong answer"
 summary = "A VIP whose `max_flows` is below the number of slots exceeds it, and refuses early."
 breaks = []
 when = "`max_flows` is less than `slots`."

@@ -2,10 +2,10 @@
 status = "open"
 severity = "medium"
 breaks = ["B8"]
-harm = "lost packets"
-summary = "Under overload and faults, a switch sometimes drops a packet that it should have kept or shed, or holds it too long."
+harm = "outage"
+summary = "Simulated runs with overload and faults fail for about a dozen reasons: most drop or delay packets, and one had a failover ten seconds late."
 when = "Workers are overloaded during or soon after moves or faults. About one simulated run in 450 shows it."
-effect = "A packet is dropped for want of room, is shed in place of a heavier sender's, or takes over 250 ms."
+effect = "A packet is dropped for want of room, is shed in place of a heavier sender's, or takes over 250 ms. In one run a failover came ten seconds late. Several of the causes have not been traced."
 remedy = "Grow the tier before it is overloaded."
 +++
 

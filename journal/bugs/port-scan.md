@@ -2,6 +2,8 @@
 status = "limit"
 severity = "medium"
 breaks = ["B16", "D28"]
+harm = "security"
+summary = "A customer who scans from hundreds of addresses can take every port of the others who share its tenant and route."
 when = "Customers share one route of one tenant, and one of them scans from hundreds of addresses."
 effect = "It can take every public port that the others on that route could have."
 remedy = "Make each customer a named tenant."

@@ -2,6 +2,8 @@
 status = "requirement"
 severity = "medium"
 breaks = ["D33"]
+harm = "outage"
+summary = "If the network between nodes reorders datagrams by tens of milliseconds, packets wait ever longer and are then dropped."
 when = "The network between nodes reorders datagrams by tens of milliseconds."
 effect = "Packets wait longer and longer, and are dropped once the retransmit buffer is full."
 remedy = "Have the network choose paths by flow."

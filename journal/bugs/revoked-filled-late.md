@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 breaks = []
-harm = "lost packets"
+harm = "ended flows"
 summary = "A revoked instance that is filled just after step 2 of a rotation is cut off with its flows."
 when = "A revoked instance still runs, and gets slots after step 2 has been written and before its files have been copied."
 effect = "Its connections end."

@@ -2,7 +2,7 @@
 status = "open"
 severity = "medium"
 breaks = ["D19"]
-harm = "lost packets"
+harm = "outage"
 summary = "One tenant's router decides a next hop's health for every tenant that checks it."
 when = "Routes in several VNIs have `health_check` and share a next hop, and one VNI's router there stops answering."
 effect = "If that VNI is the one that is pinged, the others' flows leave a sound next hop, perhaps for a dead one. Otherwise its own flows stay on the dead router."

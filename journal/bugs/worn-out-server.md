@@ -2,7 +2,7 @@
 status = "open"
 severity = "medium"
 breaks = ["B16"]
-harm = "refusal"
+harm = "security"
 summary = "A few busy hosts or tenants can get everybody's new flows to one server refused."
 when = "Sixteen hosts of the default tenant, or sixteen named tenants with no quota, open hundreds of flows a second for each public address to one server. For two minutes after an instance dies, one is enough."
 effect = "Every tenant's new flows to that server are refused. A lone busy host is refused too, while ports are free."

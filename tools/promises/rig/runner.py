@@ -14,6 +14,8 @@ from pathlib import Path
 from .verdicts import ALONE
 
 HELD, BROKEN, ERROR = "held", "BROKEN", "ERROR"
+# A case that is expected to fail has done so, or has not.
+KNOWN, PASSES = "known", "PASSES"
 
 
 @dataclasses.dataclass
@@ -32,6 +34,12 @@ class Result:
     @property
     def outcome(self):
         return BROKEN if self.failures else ERROR if self.error else HELD
+
+    def outcome_for(self, fails: str) -> str:
+        """`fails` are the words of the failure that its case expects, if any. Any other failure still counts."""
+        if not fails or not all(fails in failure["what"] for failure in self.failures):
+            return self.outcome
+        return ERROR if self.error else KNOWN if self.failures else PASSES
 
     @property
     def reason(self):

@@ -20,16 +20,19 @@ class Case:
     load: float
     cores: int
     needs_old: bool
+    fails: str
 
 
-def case(name, rows, seconds, bugs="", load=WORKS, cores=2, needs_old=False, **arguments):
+def case(name, rows, seconds, bugs="", load=WORKS, cores=2, needs_old=False, fails="", **arguments):
     """Declares a case of about this many seconds, which checks these rows of tools/promises/README.md.
 
-    `bugs` are those that it has shown, by their names in the journal. The function gets `arguments`."""
+    `bugs` are those that it has shown, by their names in the journal. While those are open, `fails` marks the case as
+    expected to fail, and has words that each of its broken verdicts must contain. The function gets `arguments`."""
 
     def declare(function):
         assert name not in CASES, f"two cases are called {name}"
-        CASES[name] = Case(name, function, arguments, rows.split(), bugs.split(), seconds, load, cores, needs_old)
+        assert bugs or not fails, f"{name} is expected to fail, and names no bug"
+        CASES[name] = Case(name, function, arguments, rows.split(), bugs.split(), seconds, load, cores, needs_old, fails)
         return function
 
     return declare
