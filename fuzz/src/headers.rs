@@ -26,7 +26,7 @@ fn headers(input: &[u8]) {
         Ecn::Congested.decapsulate(&mut marked);
         assert_eq!(is_sound(&marked), is_sound(packet));
         if offload::is_unfinished(packet) {
-            offload::finish(packet, Some(1 + usize::from(first)), |it| assert!(it == packet || is_sound(it)));
+            offload::finish(packet, |it| assert!(it == packet || is_sound(it)));
         }
         cut(packet, fragment::MIN_MTU + usize::from(first));
     }

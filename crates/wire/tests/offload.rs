@@ -9,9 +9,9 @@ use ferry_wire::packet::{Protocol, ip, offload};
 
 const FAMILIES: [[&str; 2]; 2] = [["10.0.0.2:1000", "198.18.0.2:80"], ["[fd00::2]:1000", "[2001:db8::2]:80"]];
 
-fn finished(packet: &[u8], udp_segment_bytes: Option<usize>) -> Vec<Vec<u8>> {
+fn finished(packet: &[u8]) -> Vec<Vec<u8>> {
     let mut pieces = Vec::new();
-    offload::finish(packet, udp_segment_bytes, |piece| pieces.push(piece.to_vec()));
+    offload::finish(packet, |piece| pieces.push(piece.to_vec()));
     pieces
 }
 
@@ -45,7 +45,7 @@ fn headers(packet: &[u8]) -> Vec<tcp::Header> {
         assert!((ip.pseudo_header(payload.len() as u16) + Sum::of(payload)).is_right());
         *tcp::split(payload).unwrap().0
     };
-    finished(packet, None).iter().map(header).collect()
+    finished(packet).iter().map(header).collect()
 }
 
 #[test]
@@ -59,11 +59,8 @@ fn generated_packets_become_the_very_bytes_that_the_kernel_makes_of_them() {
     };
     for (number, line) in lines.lines().enumerate() {
         let words = Vec::from_iter(line.split(' '));
-        let (packet, expected) = (bytes(words[1]), Vec::from_iter(words[2..].iter().map(|it| bytes(it))));
-        // A socket is told the size only for UDP.
-        let is_udp = ip::split_quoted(&packet).unwrap().0.protocol() == Some(Protocol::Udp);
-        let size = Some(words[0].parse().unwrap()).filter(|&size| is_udp && size > 0);
-        assert!(finished(&packet, size) == expected, "packet {number}: {:.300}", words[1]);
+        let (packet, expected) = (bytes(words[0]), Vec::from_iter(words[1..].iter().map(|it| bytes(it))));
+        assert!(finished(&packet) == expected, "packet {number}: {:.300}", words[0]);
         assert!(expected.iter().all(|it| !offload::is_unfinished(it)), "packet {number}");
     }
     assert_eq!(lines.lines().count(), 1000);
@@ -114,7 +111,7 @@ fn a_jumbo_length_is_left_out_of_the_pieces() {
     let mut jumbo = [&plain[..40], &[6, 0, 0xC2, 4, 0, 2, 0, 28], &plain[40..]].concat();
     jumbo[6] = 0;
     assert_eq!(headers(&jumbo).len(), (2_usize << 16).div_ceil(1220));
-    assert!(finished(&jumbo, None) == finished(&plain, None));
+    assert!(finished(&jumbo) == finished(&plain));
 }
 
 #[test]
@@ -124,17 +121,7 @@ fn a_datagram_that_carries_a_copy_of_an_unfinished_packet_keeps_its_data() {
         let right = packet(ends, Transport::Udp, &copy);
         let mut damaged = right.clone();
         damaged[right.len() - copy.len()] ^= 1;
-        assert_eq!(finished(&unfinished(right.clone()), None), std::slice::from_ref(&right));
-        assert_eq!([finished(&right, None), finished(&damaged, None)], [[right], [damaged]]);
+        assert_eq!(finished(&unfinished(right.clone())), std::slice::from_ref(&right));
+        assert_eq!([finished(&right), finished(&damaged)], [[right], [damaged]]);
     }
-}
-
-#[test]
-fn datagrams_are_cut_apart_though_the_checksum_of_all_together_happens_to_be_right() {
-    let mut large = unfinished(packet(FAMILIES[0], Transport::Udp, &[0; 2000]));
-    let (ip, payload) = ip::split(&large).unwrap();
-    let missing = (ip.pseudo_header(payload.len() as u16) + Sum::of(payload)).checksum();
-    large[28..30].copy_from_slice(&missing);
-    assert!(offload::is_one_packet(&large) && !offload::is_unfinished(&large));
-    assert_eq!(finished(&large, Some(1000)).len(), 2);
 }

@@ -17,6 +17,16 @@ fn a_removed_tenant_is_refused_though_its_frames_are_finished_or_marked() {
 }
 
 #[test]
+fn no_data_that_a_tenant_leaves_to_its_card_passes_for_anothers_datagram() {
+    passes("smuggled-frames");
+}
+
+#[test]
+fn a_large_udp_packet_becomes_the_datagrams_that_its_sender_asked_for() {
+    passes("udp-segmentation");
+}
+
+#[test]
 fn a_stream_with_urgent_data_keeps_its_bytes() {
     passes("urgent-data");
 }

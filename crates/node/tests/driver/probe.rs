@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use ferry_node::driver::{Driver, Hooks, Remote, Setup, Sockets};
 use ferry_node::keys::{FabricSecrets, Keys};
-use ferry_node::sys::{Udp, cpu_time};
+use ferry_node::sys::{TunnelEndpoint, Udp, cpu_time};
 use ferry_protocol::{Counter, Machine, Outbox, Work};
 use ferry_wire::event::Event;
 use ferry_wire::message::{Message, News, Order, Patch, Report, Transfer};
@@ -176,9 +176,10 @@ impl Tier {
     /// Each socket has a port of its own, so that none can be taken already.
     pub fn start_with(&self, node: NodeId, listener: TcpListener, hooks: &impl Hooks) -> Node {
         let address = listener.local_addr().unwrap();
-        let sockets = [(); 2].map(|()| Udp::bind(ANY_PORT.parse().unwrap()).unwrap());
-        let [fabric, edge] = sockets.each_ref().map(|socket| socket.local_addr().unwrap());
-        let [fabric_socket, edge_socket] = sockets;
+        let fabric_socket = Udp::bind(ANY_PORT.parse().unwrap()).unwrap();
+        let edge_socket = TunnelEndpoint::bind(ANY_PORT.parse().unwrap()).unwrap();
+        let [fabric, edge] =
+            [&fabric_socket, edge_socket.socket()].map(|socket| socket.local_addr().unwrap());
         let setup = Setup {
             node,
             keys: self.keys(node),

@@ -1,4 +1,4 @@
-//! The work that a sender has left to its network card: checksums, and cutting large packets into segments.
+//! The work that a sender has left to its network card: checksums, and cutting large TCP packets into segments.
 //!
 //! A virtual link such as a veth has no card, and delivers such packets as they are. Linux knows them by flags that a
 //! UDP socket cannot see, so here they are recognized by their checksum field, which holds just the pseudo-header's sum.
@@ -44,7 +44,7 @@ fn has_unfinished_checksum(packet: &[u8]) -> bool {
 }
 
 /// Whether the bytes are one packet that waits for a card, with nothing after it.
-pub fn is_one_packet(bytes: &[u8]) -> bool {
+fn is_one_packet(bytes: &[u8]) -> bool {
     split_large(bytes).is_some_and(|(ip, payload)| {
         ip.bytes() + payload.len() == bytes.len() && has_only_pseudo_header(bytes, ip, payload)
     })
@@ -111,30 +111,36 @@ fn unfinished_inside(packet: &[u8]) -> Option<(usize, [u8; 2])> {
     let inner = starts.find_map(|start| Some(&data[start..]).filter(|it| is_one_packet(it)))?;
     let (ip, payload) = ip::split(inner).ok().filter(|&(ip, payload)| !is_right(ip, payload))?;
     let at = end - payload.len() + checksum_offset(ip)?;
-    // The field stands in for the pseudo-header.
-    let checksum = match Sum::of(payload).checksum() {
-        udp::NO_CHECKSUM if ip.protocol() == Some(Protocol::Udp) => [u8::MAX; 2],
-        checksum => checksum,
-    };
+    let checksum = finished_checksum(ip, payload);
     let change = Sum::change([packet[at], packet[at + 1]], checksum);
     let is_awaited = || (pseudo_header(outer, datagram) + Sum::of(datagram) + change).is_right();
     (tunnel.checksum == udp::NO_CHECKSUM || is_awaited()).then_some((at, checksum))
 }
 
-/// Gives `emit` the packets that a card would have sent for this one, which is itself if there is nothing to do.
-/// `udp_segment_bytes` is the size of the datagrams' data, if it is [one packet](is_one_packet) that stands for several.
-pub fn finish(packet: &[u8], udp_segment_bytes: Option<usize>, mut emit: impl FnMut(&[u8])) {
-    let is_left = udp_segment_bytes.is_some() || is_unfinished(packet);
-    let finished = split_large(packet).filter(|_| is_left).and_then(|(ip, payload)| {
-        if !has_only_pseudo_header(packet, ip, payload) {
-            let (at, checksum) = unfinished_inside(packet)?;
-            emit(&[&packet[..at], &checksum, &packet[at + checksum.len()..]].concat());
-            Some(())
+/// Gives `emit` the packets that a card would have sent for this one, which is itself if there is nothing to do. UDP is never
+/// cut here, since the kernel has done that.
+pub fn finish(packet: &[u8], mut emit: impl FnMut(&[u8])) {
+    let finished = split_large(packet).filter(|_| is_unfinished(packet)).and_then(|(ip, payload)| {
+        let (at, checksum) = if !has_only_pseudo_header(packet, ip, payload) {
+            unfinished_inside(packet)?
         } else if ip.protocol() == Some(Protocol::Tcp) {
-            segment::split_tcp(packet, TCP_PACKET_BYTES, &mut emit)
+            return segment::split_tcp(packet, TCP_PACKET_BYTES, &mut emit);
         } else {
-            segment::split_udp(packet, udp_segment_bytes.unwrap_or(usize::MAX), &mut emit)
-        }
+            udp::split(payload)
+                .ok()
+                .filter(|(header, _)| usize::from(header.total_bytes.get()) == payload.len())?;
+            (ip.bytes() + checksum_offset(ip)?, finished_checksum(ip, payload))
+        };
+        emit(&[&packet[..at], &checksum, &packet[at + checksum.len()..]].concat());
+        Some(())
     });
     finished.unwrap_or_else(|| emit(packet));
+}
+
+/// The payload's checksum field stands in for the pseudo-header.
+fn finished_checksum(ip: ip::Header, payload: &[u8]) -> [u8; 2] {
+    match Sum::of(payload).checksum() {
+        udp::NO_CHECKSUM if ip.protocol() == Some(Protocol::Udp) => [u8::MAX; 2],
+        checksum => checksum,
+    }
 }

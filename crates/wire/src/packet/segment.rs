@@ -1,10 +1,10 @@
-//! Cutting TCP into smaller segments, and UDP into several datagrams, as a network card does. Each gets new checksums.
+//! Cutting TCP into smaller segments, as a network card does. Each gets new checksums.
 
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::checksum::{Checksum, Sum};
 use super::tcp::Flags;
-use super::{Protocol, ip, ipv4, ipv6, tcp, udp};
+use super::{Protocol, ip, ipv4, ipv6, tcp};
 
 /// The start of the Hop-by-Hop header in which some versions of Linux give a large packet's length (RFC 2675), after its
 /// Next Header field.
@@ -50,27 +50,6 @@ pub fn split_tcp(packet: &[u8], most_bytes: usize, mut emit: impl FnMut(&[u8])) 
             header.fragment.set(0);
         }
         emit_numbered(&mut segment, number, &mut emit)?;
-    }
-    Some(())
-}
-
-/// Gives `emit` the datagrams that a UDP packet stands for, each with `most` bytes of data but the last.
-pub fn split_udp(packet: &[u8], most: usize, mut emit: impl FnMut(&[u8])) -> Option<()> {
-    let (ip, payload) = split_large(packet).filter(|(ip, _)| ip.protocol() == Some(Protocol::Udp))?;
-    let (&whole, data) = match payload.len() > u16::MAX.into() {
-        true => udp::Header::ref_from_prefix(payload).ok()?,
-        false => udp::split(payload).ok()?,
-    };
-    let mut datagram = ip_headers(packet, ip);
-    let start = datagram.len();
-    for (number, piece) in pieces(data, most.max(1)).enumerate() {
-        let bytes = u16::try_from(size_of_val(&whole) + piece.len()).ok()?;
-        let mut header = udp::Header { total_bytes: bytes.into(), checksum: Checksum::default(), ..whole };
-        header
-            .set_checksum((ip.pseudo_header(bytes) + Sum::of(header.as_bytes()) + Sum::of(piece)).checksum());
-        datagram.truncate(start);
-        [header.as_bytes(), piece].into_iter().for_each(|it| datagram.extend_from_slice(it));
-        emit_numbered(&mut datagram, number, &mut emit)?;
     }
     Some(())
 }

@@ -7,11 +7,9 @@ use ferry_wire::edge::{self, BUNDLE_HEADER, BUNDLED_OVERHEAD, VXLAN_OVERHEAD};
 use ferry_wire::packet::ecn::Ecn;
 use ferry_wire::packet::offload;
 
-/// What the edge socket has read in one buffer.
+/// One datagram. The kernel has said where it ends, and no byte inside it has.
 pub(super) struct Received<'a> {
     pub bytes: &'a [u8],
-    /// If the bytes are several datagrams, the size of each but the last.
-    pub segment_bytes: usize,
     pub outer: Ecn,
 }
 
@@ -21,41 +19,24 @@ pub(super) enum Ready<'received, 'scratch> {
     Rewritten(&'scratch [u8]),
 }
 
-/// Gives `deliver` each datagram, ready to be read. Returns how many packets were dropped as a sign of congestion.
+/// Gives `deliver` the datagram, or those that a card would have cut it into. Returns how many packets were dropped as a sign of congestion.
 #[inline]
 pub(super) fn decapsulate<'a>(received: Received<'a>, mut deliver: impl FnMut(Ready<'a, '_>)) -> u64 {
-    let Received { bytes, segment_bytes, outer } = received;
-    if bytes.len() > segment_bytes && edge::vxlan_packet(bytes).is_some_and(offload::is_one_packet) {
-        // The sender asked for UDP segmentation inside the tunnel, so the size is that of the inner datagrams' data.
-        return rewrite(bytes, Some(segment_bytes), outer, &mut |it| deliver(Ready::Rewritten(it)));
+    let Received { bytes, outer } = received;
+    if outer.concerns_inner() || edge::vxlan_packet(bytes).is_some_and(offload::is_unfinished) {
+        return rewrite(bytes, outer, &mut |it| deliver(Ready::Rewritten(it)));
     }
-    let (mut rest, mut dropped) = (bytes, 0);
-    loop {
-        let datagram;
-        (datagram, rest) = rest.split_at(rest.len().min(segment_bytes));
-        if outer.concerns_inner() || edge::vxlan_packet(datagram).is_some_and(offload::is_unfinished) {
-            dropped += rewrite(datagram, None, outer, &mut |it| deliver(Ready::Rewritten(it)));
-        } else {
-            deliver(Ready::Unchanged(datagram));
-        }
-        if rest.is_empty() {
-            return dropped;
-        }
-    }
+    deliver(Ready::Unchanged(bytes));
+    0
 }
 
 /// Changes nothing but the packets. The state machine must see the sender's own framing, since it tells customers apart by
 /// a frame's source, and has other rules for bundles.
 #[cold]
-fn rewrite(
-    datagram: &[u8],
-    udp_segment_bytes: Option<usize>,
-    outer: Ecn,
-    deliver: &mut dyn FnMut(&[u8]),
-) -> u64 {
+fn rewrite(datagram: &[u8], outer: Ecn, deliver: &mut dyn FnMut(&[u8])) -> u64 {
     let Some(packet) = edge::vxlan_packet(datagram) else { return mark_bundle(datagram, outer, deliver) };
     let (mut frame, mut dropped) = (datagram[..VXLAN_OVERHEAD].to_vec(), 0);
-    offload::finish(packet, udp_segment_bytes, |packet| {
+    offload::finish(packet, |packet| {
         frame.truncate(VXLAN_OVERHEAD);
         frame.extend_from_slice(packet);
         if outer.decapsulate(&mut frame[VXLAN_OVERHEAD..]) {
@@ -116,17 +97,17 @@ mod tests {
         packet
     }
 
-    fn datagrams(bytes: &[u8], segment_bytes: usize, outer: u8) -> Vec<Vec<u8>> {
+    fn datagrams(bytes: &[u8], outer: u8) -> Vec<Vec<u8>> {
         let mut datagrams = Vec::new();
-        decapsulate(Received { bytes, segment_bytes, outer: Ecn::of(outer) }, |ready| {
+        decapsulate(Received { bytes, outer: Ecn::of(outer) }, |ready| {
             let (Ready::Unchanged(datagram) | Ready::Rewritten(datagram)) = ready;
             datagrams.push(datagram.to_vec());
         });
         datagrams
     }
 
-    fn delivered(bytes: &[u8], segment_bytes: usize, outer: u8) -> Vec<Vec<u8>> {
-        let datagrams = datagrams(bytes, segment_bytes, outer);
+    fn delivered(bytes: &[u8], outer: u8) -> Vec<Vec<u8>> {
+        let datagrams = datagrams(bytes, outer);
         datagrams.iter().flat_map(|it| edge::packets(it)).map(|packet| packet.unwrap().1.to_vec()).collect()
     }
 
@@ -147,25 +128,27 @@ mod tests {
         ];
         for outer in 0..4 {
             let expected = Vec::from_iter(table.iter().filter_map(|row| row[outer]).map(|it| udp(it, b"x")));
-            let (mut bundle, mut run) = (edge::BUNDLE_HEADER.to_vec(), Vec::new());
+            let (mut bundle, mut alone) = (edge::BUNDLE_HEADER.to_vec(), Vec::new());
             for inner in 0..4 {
                 edge::write_bundled(&mut bundle, 1, &udp(inner, b"x"));
-                run.extend(vxlan(&udp(inner, b"x")));
+                alone.extend(delivered(&vxlan(&udp(inner, b"x")), outer as u8));
             }
-            assert_eq!(delivered(&bundle, bundle.len(), outer as u8), expected);
-            assert_eq!(delivered(&run, run.len() / 4, outer as u8), expected);
+            assert_eq!(delivered(&bundle, outer as u8), expected);
+            assert_eq!(alone, expected);
         }
     }
 
     #[test]
     fn a_rewritten_frame_keeps_its_senders_header() {
-        let large = unfinished(udp(2, &[7; 300]), 6);
-        for (packet, segment_bytes, outer, count) in
-            [(&udp(2, b"x"), 999, 1, 1), (&udp(2, b"x"), 999, 3, 1), (&large, 999, 0, 1), (&large, 100, 3, 3)]
+        let mut large = Vec::new();
+        ip(2).tcp(1000, 80, 1, 500).ack(1).write(&mut large, &[7; 3000]).unwrap();
+        let (small, large) = (unfinished(udp(2, &[7; 300]), 6), unfinished(large, 16));
+        for (packet, outer, count) in
+            [(&udp(2, b"x"), 1, 1), (&udp(2, b"x"), 3, 1), (&small, 0, 1), (&large, 3, 3)]
         {
             let mut frame = vxlan(packet);
             frame[14..20].copy_from_slice(&[2, 0, 0, 0, 0, 7]);
-            let datagrams = datagrams(&frame, segment_bytes, outer);
+            let datagrams = datagrams(&frame, outer);
             let headers = Vec::from_iter(datagrams.iter().map(|it| &it[..VXLAN_OVERHEAD]));
             assert_eq!(headers, vec![&frame[..VXLAN_OVERHEAD]; count]);
         }
@@ -178,7 +161,7 @@ mod tests {
             marks.iter().for_each(|&ecn| edge::write_bundled(&mut bundle, 1 << 24 | 1, &udp(ecn, b"x")));
             [bundle, vec![0, 99, 0, 0, 0, 1, 0x45]].concat()
         };
-        assert_eq!(datagrams(&bundle(&[2, 0, 1]), 999, 3), [bundle(&[3, 3])]);
+        assert_eq!(datagrams(&bundle(&[2, 0, 1]), 3), [bundle(&[3, 3])]);
     }
 
     #[test]
@@ -186,16 +169,8 @@ mod tests {
         let right = udp(0, b"some data");
         let mut wrong = right.clone();
         wrong[30] ^= 1;
-        assert_eq!(delivered(&vxlan(&unfinished(right.clone(), 6)), 9999, 0), [right]);
-        assert_eq!(delivered(&vxlan(&wrong), 9999, 0), [wrong]);
-    }
-
-    #[test]
-    fn a_large_udp_packet_becomes_the_datagrams_that_its_sender_asked_for() {
-        let data = Vec::from_iter((0..2500).map(|at| at as u8));
-        let packets = delivered(&vxlan(&unfinished(udp(0, &data), 6)), 1000, 0);
-        let expected = Vec::from_iter(data.chunks(1000).map(|data| udp(0, data)[20..].to_vec()));
-        assert_eq!(Vec::from_iter(packets.iter().map(|packet| &packet[20..])), expected);
+        assert_eq!(delivered(&vxlan(&unfinished(right.clone(), 6)), 0), [right]);
+        assert_eq!(delivered(&vxlan(&wrong), 0), [wrong]);
     }
 
     #[test]
@@ -203,7 +178,7 @@ mod tests {
         let (data, mut packet) = (Vec::from_iter((0..65_300).map(|at| (at % 251) as u8)), Vec::new());
         ip(0).tcp(1000, 80, u32::MAX - 9, 500).ack(1).fin().write(&mut packet, &data).unwrap();
         let mut stream = Vec::new();
-        for packet in delivered(&vxlan(&unfinished(packet, 16)), 1 << 16, 0) {
+        for packet in delivered(&vxlan(&unfinished(packet, 16)), 0) {
             let (ip, _) = Ipv4Header::from_slice(&packet).unwrap();
             let Some(TransportSlice::Tcp(tcp)) = SlicedPacket::from_ip(&packet).unwrap().transport else {
                 panic!("not TCP")

@@ -70,7 +70,7 @@ pub(super) fn read<'a>(
             return Err(BAD_CHECKSUM);
         }
     }
-    let received = Received { bytes, segment_bytes: usize::MAX, outer: Ecn::of(traffic_class) };
+    let received = Received { bytes, outer: Ecn::of(traffic_class) };
     Ok((SocketAddr::new(source, header.source_port.get()), received))
 }
 

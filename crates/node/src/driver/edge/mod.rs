@@ -5,9 +5,10 @@
 mod batch;
 mod decapsulate;
 mod frame;
+#[cfg(test)]
+mod tests;
 mod xdp;
 
-use std::io;
 use std::net::SocketAddr;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::time::{Duration, UNIX_EPOCH};
@@ -23,12 +24,13 @@ use self::xdp::{LEAD, XdpEdge};
 use super::arrivals::{Arrivals, Reading};
 use super::reading::drain;
 use crate::counters::Tally;
-use crate::sys::{self, Buffer, Inbox, Udp, UdpCounts};
+use crate::sys::{self, Buffer, Inbox, TunnelEndpoint, Udp, UdpCounts};
 
 /// A switch that has not read the edge for this long has stood still, and asks the kernel whether it missed anything.
 const STOOD_STILL: Duration = Duration::from_millis(500);
 
 pub(super) struct Edge {
+    /// That of a [`TunnelEndpoint`], so each buffer is one datagram.
     socket: Udp,
     xdp: Option<XdpEdge>,
     arrivals: Arrivals,
@@ -39,10 +41,9 @@ pub(super) struct Edge {
 }
 
 impl Edge {
-    pub fn new(socket: Udp) -> io::Result<Self> {
-        socket.serve_as_tunnel_endpoint()?;
-        let (arrivals, tally) = Default::default();
-        Ok(Self { socket, xdp: None, arrivals, tally, read_at: sys::now(), known_drops: 0 })
+    pub fn new(endpoint: TunnelEndpoint) -> Self {
+        let (socket, (arrivals, tally)) = (endpoint.into_socket(), Default::default());
+        Self { socket, xdp: None, arrivals, tally, read_at: sys::now(), known_drops: 0 }
     }
 
     pub fn use_xdp(&mut self, choice: &XdpChoice) -> anyhow::Result<()> {
@@ -75,12 +76,8 @@ impl Edge {
                 self.xdp.iter_mut().for_each(|xdp| xdp.catch_up(machine, &mut self.tally, first));
                 let mut batch = Batch::new(machine, &mut self.tally, sys::now());
                 while let Some((arrived_at, buffer)) = dated.next_if(|&(at, _)| at < first + LEAD / 2) {
-                    let Buffer { from, bytes, segment_bytes, traffic_class, .. } = buffer;
-                    batch.push(
-                        arrived_at,
-                        from,
-                        Received { bytes, segment_bytes, outer: Ecn::of(traffic_class) },
-                    );
+                    let Buffer { from, bytes, traffic_class, .. } = buffer;
+                    batch.push(arrived_at, from, Received { bytes, outer: Ecn::of(traffic_class) });
                 }
             }
         });

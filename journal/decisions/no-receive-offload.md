@@ -1,0 +1,32 @@
+# No receive offload at the edge
+
+## The problem
+
+With `UDP_GRO`, a run of VXLAN datagrams and one datagram whose inner UDP packet is still to be cut reach a socket in the same form. The switch guessed from the inner packet, and [a tenant could make it guess wrong](../bugs/smuggled-vni.md) either way.
+
+## The options
+
+| option | verdict |
+| --- | --- |
+| A stricter guess | The tenant chooses the segment size and every byte after the first header, so it can make either reading look right. |
+| Accept a run only if all its pieces have one VNI | Tenants may share a VNI, and an honest run may have several. |
+| Ask the kernel | It knows by a flag on the buffer, which no control message and no socket filter shows. |
+| Turn the option off at the first datagram of plain VXLAN | Runs that are already queued would then come with no segment size, as one datagram. |
+| A second socket with the option, to which a filter steers edge bundles | Safe, since a peer writes a bundle's first bytes. But the switch would have to merge two sockets by time to keep a flow's order. |
+| A setting that promises only bundles | Safe too, but it is one more thing to get right, for the gain below. |
+| **Never set the option** | Chosen. The kernel cuts both kinds, and the switch loses code. |
+
+## What it costs
+
+One thread sent runs over loopback and read them back, with the option and without, three times each in turn. These are the medians of processor time for a datagram, in ns.
+
+| datagrams in a run | with | without |
+| --- | --- | --- |
+| one of 86 bytes | 4,464 | 4,533 |
+| 32 of 86 bytes | 140 | 1,021 |
+| 44 of 1,472 bytes | 232 | 1,258 |
+| one bundle of 8,852 bytes | 5,180 | 5,252 |
+| seven such bundles | 1,610 | 2,709 |
+
+So a datagram that came in a run costs about 1 µs more, and one that came alone costs the same. A card joins only consecutive datagrams with one outer source port and one size, which mostly means one bulk flow.
+A full bundle of `harborline` has 126 packets, so each pays about 9 ns. AF_XDP never had the offload.
