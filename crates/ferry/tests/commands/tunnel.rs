@@ -125,6 +125,23 @@ fn xdp_gives_way_to_a_filter_that_is_added_later() {
 }
 
 #[test]
+fn xdp_stays_through_changes_that_filter_nothing() {
+    passes("xdp", "harmless-changes");
+}
+
+#[test]
+fn xdp_is_not_used_where_a_bpf_program_may_guard_the_edge() {
+    passes("xdp", "bpf-filters");
+}
+
+// Known issue: journal/bugs/xdp-unseen-bpf.md
+#[test]
+#[should_panic(expected = "a BPF program is bypassed")]
+fn xdp_gives_way_to_a_bpf_program_that_is_added_later() {
+    passes("xdp", "later-bpf-filter");
+}
+
+#[test]
 fn xdp_is_off_by_default_even_for_root() {
     passes("xdp", "unasked");
 }

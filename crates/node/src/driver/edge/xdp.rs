@@ -124,7 +124,7 @@ impl XdpEdge {
 
     /// Gives the edge back to the socket, for good, if the host may have gained a filter. Rule 2 keeps the order.
     pub fn yield_to_filters(&mut self, now: Time) {
-        let Some(filters) = self.filters.as_ref().filter(|_| now >= self.look_for_filters_at) else { return };
+        let Some(filters) = self.filters.as_mut().filter(|_| now >= self.look_for_filters_at) else { return };
         self.look_for_filters_at = now + LOOK_FOR_FILTERS_EVERY;
         let reason = match filters.added() {
             Ok(None) => return,

@@ -5,6 +5,7 @@
 
 mod device;
 mod filters;
+mod hooks;
 mod program;
 mod queue;
 
