@@ -37,6 +37,6 @@ A server that sends large UDP without checksums, as IPsec through a NAT may, rea
 ## Tests
 
 - `a_servers_fragments_for_two_tenants_are_not_joined` in `crates/protocol/tests/rules/ingress/fragments.rs`
-- `fragments_may_come_far_apart_if_they_have_a_checksum_and_a_little_if_not` in `crates/protocol/tests/rules/ingress/fragments.rs`
+- `fragments_may_come_as_far_apart_as_linux_allows_and_no_further` in `crates/protocol/tests/rules/ingress/fragments.rs`
 - `fragments_are_refused_and_counted_only_if_they_have_no_checksum_and_tenants_share_their_address` in `crates/protocol/tests/rules/ingress/fragments.rs`
 - `nor_are_two_that_come_together_with_one_identification_and_no_checksum` in `crates/protocol/tests/rules/ingress/fragments.rs`

@@ -6,8 +6,8 @@
 //! join in 65,536, and all of them if the two senders' bytes have equal sums. So the worker also replaces the identification
 //! by a keyed hash of the payload, and the switch checks that too.
 //!
-//! An outside server's fragments for two tenants can be joined likewise. Those have only their checksum, so UDP that has
-//! none is refused at an address that tenants share. What the tier cuts up on its way out from there is given one.
+//! An outside server's fragments for two tenants can be joined likewise. Those have only their checksum, so they must also
+//! come near each other, and UDP that has none is refused at an address that tenants share. What the tier cuts up on its way out from there is given one.
 
 use std::hash::Hasher;
 use std::net::IpAddr;
@@ -127,20 +127,17 @@ impl Policy {
         if !self.pool.has_address(ip.destination()) && !self.vips.has_host(ip.destination().into()) {
             return false;
         }
-        let is_doubtful = match Protocol::from_number(ip.protocol) {
+        let has_wrong_sum = match Protocol::from_number(ip.protocol) {
             Some(Protocol::Tcp) => !(ip.pseudo_header(payload.len() as u16) + Sum::of(payload)).is_right(),
-            Some(Protocol::Udp) if payload.get(6..8) == Some(&udp::NO_CHECKSUM) => {
-                spacing == Spacing::Scattered
-            }
+            Some(Protocol::Udp) if payload.get(6..8) == Some(&udp::NO_CHECKSUM) => false,
             Some(Protocol::Udp) => udp_sum(ip, payload).is_some_and(|sum| !sum.is_right()),
             Some(Protocol::Icmp) => !Sum::of(payload).is_right(),
             None => false,
         };
-        is_doubtful
-            || self.all_workers_hash
-                && self.is_hairpinned(ip)
-                && self.is_own_source(ip, payload)
-                && self.identification(ip, payload).is_some_and(|it| it != ip.identification.get())
+        // A checksum misses one wrong join in 65,536. So the tier's own hash must fit too, or else the pieces must be near.
+        let is_hashed = self.all_workers_hash && self.is_hairpinned(ip) && self.is_own_source(ip, payload);
+        let hash = is_hashed.then(|| self.identification(ip, payload)).flatten();
+        has_wrong_sum || hash.map_or(spacing == Spacing::Scattered, |it| it != ip.identification.get())
     }
 }
 

@@ -27,13 +27,13 @@ const OVERHEAD_BYTES: usize = 512;
 const MOST_PIECES: usize = 128;
 /// How many others of the same two hosts may come between fragments that are near, as with Linux's `ipfrag_max_dist`.
 const MOST_BETWEEN: u32 = 64;
-/// Pairs of hosts share so many counters.
-const COUNTERS: u64 = 4096;
 /// What a fragment that never became part of a packet is counted under.
 const REASON: &str = "fragment";
 
-/// The peer, the VNI and the named tenant, so that nobody can add to another's packet; then the source, destination and identification.
-type Key = (IpAddr, u32, Option<TenantId>, IpAddr, IpAddr, u32);
+/// The peer, the VNI and the named tenant, so that nobody can add to another's packets; then the source and destination.
+type Hosts = (IpAddr, u32, Option<TenantId>, IpAddr, IpAddr);
+/// With the identification.
+type Key = (Hosts, u32);
 
 #[derive(Default)]
 pub(super) struct Fragments {
@@ -43,8 +43,8 @@ pub(super) struct Fragments {
     waiting: BTreeMap<u64, Partial>,
     next_serial: u64,
     bytes: usize,
-    /// How many fragments have come, by a hash of their two hosts.
-    counts: BTreeMap<u64, u32>,
+    /// How many fragments have come between two hosts, for as long as any of their packets waits.
+    counts: BTreeMap<Hosts, u32>,
 }
 
 struct Partial {
@@ -95,7 +95,8 @@ impl Fragments {
         };
         self.expire(now, dropped);
         let tenant = routes.longest(vni, ip.source()).and_then(|(_, route)| route.network.named_tenant());
-        let key = (peer, vni, tenant, ip.source(), ip.destination(), place.identification);
+        let hosts = (peer, vni, tenant, ip.source(), ip.destination());
+        let key = (hosts, place.identification);
         // A switch that wakes from a stall reads together what came seconds apart.
         if let Some(&serial) =
             self.serials.get(&key).filter(|it| arrived_at - self.waiting[it].arrived_at >= TIMEOUT)
@@ -105,9 +106,7 @@ impl Fragments {
         let serial = *self.serials.entry(key).or_insert(self.next_serial);
         self.next_serial += 1;
         let partial = self.waiting.entry(serial).or_insert_with(|| Partial::new(key, now, arrived_at));
-        let hosts = [ip.source(), ip.destination()].map(|host| ip::to_ipv6(host).octets());
-        let count =
-            self.counts.entry(xxhash_rust::xxh3::xxh3_64(hosts.as_flattened()) % COUNTERS).or_default();
+        let count = self.counts.entry(hosts).or_default();
         *count = count.wrapping_add(1);
         partial.note_spacing(*count);
         let before = partial.cost();
@@ -140,7 +139,7 @@ impl Fragments {
     /// Drops the packets that `which` picks, by when each began to wait, its VNI and its source.
     pub fn drop_those(&mut self, dropped: &mut Tally, which: impl Fn(Time, u32, IpAddr) -> bool) {
         let is_picked =
-            |&Partial { key: (_, vni, _, source, ..), began, .. }: &Partial| which(began, vni, source);
+            |&Partial { key: ((_, vni, _, source, _), _), began, .. }: &Partial| which(began, vni, source);
         let picked = self.waiting.iter().filter(|(_, it)| is_picked(it)).map(|(&serial, _)| serial);
         for serial in Vec::from_iter(picked) {
             self.remove(serial).iter().flat_map(|it| &it.pieces).for_each(|_| dropped.count(REASON));
@@ -150,6 +149,10 @@ impl Fragments {
     fn remove(&mut self, serial: u64) -> Option<Partial> {
         let partial = self.waiting.remove(&serial)?;
         self.serials.remove(&partial.key);
+        let (hosts, _) = partial.key;
+        if self.serials.range((hosts, 0)..=(hosts, u32::MAX)).next().is_none() {
+            self.counts.remove(&hosts);
+        }
         self.bytes -= partial.cost();
         Some(partial)
     }
@@ -270,7 +273,7 @@ mod tests {
         };
         let whole = pieces.into_iter().filter_map(add).collect();
         fragments.expire(Time::ZERO + TIMEOUT, &mut dropped);
-        assert_eq!(fragments.bytes, 0);
+        assert_eq!((fragments.bytes, fragments.counts.len()), (0, 0));
         (whole, dropped.get(REASON))
     }
 

@@ -1,12 +1,13 @@
 //! Which packets from outside a switch believes, once it has joined their fragments.
 
 use ferry_protocol::{Machine, Switch};
+use ferry_wire::edge;
 use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::{fragment, ip};
-use ferry_wire::{Side, edge};
 
 use crate::tier::*;
 
+const OUTSIDE: u32 = 2;
 const SERVER: &str = "198.18.0.2:5004";
 const PORTS: [&str; 2] = ["203.0.113.1:40000", "203.0.113.1:40001"];
 const OWN_PORTS: [&str; 2] = ["203.0.113.2:40000", "203.0.113.2:40001"];
@@ -54,11 +55,15 @@ fn halves(ends: [&str; 2], identification: u16, byte: u8, has_checksum: bool) ->
 }
 
 fn switch_after<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> Switch {
+    switch_after_those_of(fragments.into_iter().map(|it| (OUTSIDE, it)))
+}
+
+/// Each with its VNI.
+fn switch_after_those_of<'a>(fragments: impl IntoIterator<Item = (u32, &'a Vec<u8>)>) -> Switch {
     let tier = Tier::new(&format!("{CONFIG}\n{ROUTE}"));
-    let (mut switch, vni) =
-        (Switch::new(SWITCHES[0], applicant(0), 1), tier.cluster.config().edge.vni(Side::Outside));
+    let mut switch = Switch::new(SWITCHES[0], applicant(0), 1);
     tier.order(&mut switch, tier.table());
-    for fragment in fragments {
+    for (vni, fragment) in fragments {
         let mut datagram = Vec::new();
         edge::write_vxlan(&mut datagram, vni, [2; 6], fragment);
         switch.handle_edge(tier.now, tier.now, address(1), &datagram);
@@ -68,8 +73,11 @@ fn switch_after<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> Switch 
 
 /// How many packets a switch makes of these fragments.
 fn accepted<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> u64 {
-    let switch = switch_after(fragments);
-    counter(&switch, "packets_total") + counter(&switch, "waiting_packets")
+    packets_in(&switch_after(fragments))
+}
+
+fn packets_in(switch: &Switch) -> u64 {
+    counter(switch, "packets_total") + counter(switch, "waiting_packets")
 }
 
 /// Whole datagrams between the same hosts.
@@ -88,11 +96,32 @@ fn a_servers_fragments_for_two_tenants_are_not_joined() {
 }
 
 #[test]
-fn fragments_may_come_far_apart_if_they_have_a_checksum_and_a_little_if_not() {
-    for (port, has_checksum, between) in [(PORTS[0], true, 100), (OWN_PORTS[0], false, 32)] {
-        let (own, others) = (halves([SERVER, port], 0, 1, has_checksum), others([SERVER, port], between));
-        assert_eq!(accepted(own[1..].iter().chain(&others).chain(&own[..1])), u64::from(between) + 1);
+fn fragments_may_come_as_far_apart_as_linux_allows_and_no_further() {
+    for (port, has_checksum) in [(PORTS[0], true), (OWN_PORTS[0], false)] {
+        for (between, joined) in [(32, 1), (33, 0)] {
+            let (own, others) = (halves([SERVER, port], 0, 1, has_checksum), others([SERVER, port], between));
+            assert_eq!(
+                accepted(own[1..].iter().chain(&others).chain(&own[..1])),
+                u64::from(between) + joined
+            );
+        }
     }
+}
+
+/// Bytes of 0x00 and of 0xFF have equal sums.
+#[test]
+fn a_leftover_is_not_joined_to_another_tenants_datagram_though_the_checksum_fits() {
+    let [one, two] = [(0, 0x00), (1, 0xFF)].map(|(n, byte)| halves([SERVER, PORTS[n]], 0, byte, true));
+    let others = others([SERVER, PORTS[0]], 40);
+    assert_eq!(accepted(one[1..].iter().chain(&others).chain(&two[..1])), 40);
+}
+
+#[test]
+fn one_tenants_fragments_do_not_count_as_coming_between_those_of_another_with_its_address() {
+    let ends = ["10.0.0.2:1000", "198.51.100.2:1"];
+    let (own, others) = (halves(ends, 0, 1, false), others(ends, 100));
+    let all = [(5001, &own[0])].into_iter().chain(others.iter().map(|it| (1, it))).chain([(5001, &own[1])]);
+    assert_eq!(packets_in(&switch_after_those_of(all)), 101);
 }
 
 #[test]
