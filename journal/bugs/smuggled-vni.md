@@ -34,5 +34,6 @@ The rest of the edge was then read for the same mistake:
 ## Tests
 
 - `whatever_one_tenant_writes_the_others_datagrams_in_its_run_arrive_untouched` in `crates/node/src/driver/edge/tests.rs`
+- `whatever_one_tenant_sends_the_others_packets_leave_as_they_would_alone` in `crates/protocol/tests/rules/ingress/isolation.rs`
 - `no_data_that_a_tenant_leaves_to_its_card_passes_for_anothers_datagram` in `crates/ferry/tests/commands/offload.rs`
 - `a_large_udp_packet_becomes_the_datagrams_that_its_sender_asked_for` in `crates/ferry/tests/commands/offload.rs`

@@ -1,6 +1,7 @@
 //! What follows from a packet's being known to one switch alone, until a worker has it.
 
 mod fragments;
+mod isolation;
 
 use ferry_protocol::Switch;
 use ferry_wire::NodeId;
