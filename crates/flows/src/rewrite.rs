@@ -1,7 +1,7 @@
 //! Translation in place. Checksums are updated and not recomputed, so TCP and UDP payloads are never read.
 
 use std::mem::offset_of;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::ip::{self, HeaderMut};
@@ -58,7 +58,7 @@ pub fn error(
 ) -> Result<(), Error> {
     let Tuple { source, destination } = aliases.real_tuple(to).map(|end: SocketAddr| end.ip());
     // A router outside keeps its address, if that can be forwarded. One inside is hidden, like the hosts behind it.
-    let is_kept = from.source == to.source && !matches!(ip.source(), IpAddr::V6(it) if ipv6::is_martian(it));
+    let is_kept = from.source == to.source && !ip::is_martian(ip.source());
     ip.readdress(if is_kept { ip.source() } else { source }, destination, 1)?;
     let pseudo_header = ip.icmp_pseudo_header(message.len());
 

@@ -69,6 +69,16 @@ fn an_error_opens_nothing_renews_nothing_and_gets_no_answer() {
 }
 
 #[test]
+fn an_error_from_a_martian_address_passes_in_the_name_of_the_flows_far_end() {
+    let mut tier = Tier::new(&config(64));
+    let mapping = tier.maps(&udp(TENANT, SERVER));
+    for router in ["0.1.2.3:0", "127.0.0.1:0", "169.254.169.254:0"] {
+        let error = too_big(router.parse().unwrap(), mapping, &udp(mapping, SERVER));
+        assert_eq!(tier.forwards(Outside, &error, Tenants).source.ip(), SERVER.ip(), "{router}");
+    }
+}
+
+#[test]
 fn a_damaged_error_is_not_given_a_right_checksum() {
     let mut tier = Tier::new(&config(64));
     let mapping = tier.maps(&udp(TENANT, SERVER));
