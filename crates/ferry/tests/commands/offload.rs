@@ -42,6 +42,25 @@ fn a_hosts_own_overlay_carries_tcp_and_udp() {
 }
 
 #[test]
+fn geneve_with_long_options_is_finished_and_tunnels_that_are_not_over_udp_are_refused() {
+    passes("other-tunnels");
+}
+
+// Known issue: journal/bugs/finished-capture.md
+#[test]
+#[should_panic(expected = "the copy was changed")]
+fn a_copy_of_an_unfinished_packet_keeps_its_bytes_in_udp_with_no_checksum() {
+    passes("capture");
+}
+
+// Known issue: journal/bugs/no-checksum.md
+#[test]
+#[should_panic(expected = "the answer was dropped")]
+fn fragments_with_no_checksum_reach_the_only_tenant_that_has_a_flow_to_their_server() {
+    passes("fragments-without-checksum");
+}
+
+#[test]
 fn packets_of_big_tcp_are_cut_like_any_other() {
     passes("big-tcp");
 }

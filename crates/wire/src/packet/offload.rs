@@ -16,8 +16,9 @@ use super::{Protocol, ip, ipv6, tcp, udp};
 /// path carries.
 pub const TCP_PACKET_BYTES: usize = 1280;
 
-/// A tunnel's own headers, between its UDP header and the packet that it carries, are shorter than this.
-const TUNNEL_HEADER_BYTES: usize = 128;
+/// A tunnel's own headers, between its UDP header and the packet that it carries, are shorter than this. Geneve's are the
+/// longest, with 260 bytes before the Ethernet header.
+const TUNNEL_HEADER_BYTES: usize = 288;
 /// The innermost packet is sought this far into a datagram, which is enough for a few tunnels inside each other.
 const NESTED_HEADER_BYTES: usize = 4 * TUNNEL_HEADER_BYTES;
 
