@@ -2,6 +2,7 @@
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::cell::Cell;
+use std::ops::{Deref, DerefMut};
 use std::ptr;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
@@ -13,14 +14,40 @@ use super::pages::Pages;
 /// With its header.
 pub const LARGEST_BYTES: usize = with_header(LARGEST_PACKED_BYTES);
 
-/// The lock is for a block that another thread frees. Nothing that is allocated under it is aligned to a cache line, so it is
-/// never taken twice.
+/// The lock is for a block that another thread frees.
 #[derive(Default)]
 pub struct Heap(Mutex<Pages>);
 
+/// While this exists its thread has no heap of its own. So whatever is allocated under the lock comes from the system, and
+/// neither that nor freeing it takes the lock again.
+pub struct Locked<'a> {
+    pages: MutexGuard<'a, Pages>,
+    own: Header,
+}
+
 impl Heap {
-    pub fn lock(&self) -> MutexGuard<'_, Pages> {
-        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn lock(&self) -> Locked<'_> {
+        Locked { own: OWN.take(), pages: self.0.lock().unwrap_or_else(PoisonError::into_inner) }
+    }
+}
+
+impl Deref for Locked<'_> {
+    type Target = Pages;
+
+    fn deref(&self) -> &Pages {
+        &self.pages
+    }
+}
+
+impl DerefMut for Locked<'_> {
+    fn deref_mut(&mut self) -> &mut Pages {
+        &mut self.pages
+    }
+}
+
+impl Drop for Locked<'_> {
+    fn drop(&mut self) {
+        OWN.set(self.own);
     }
 }
 

@@ -115,3 +115,18 @@ fn a_table_may_outgrow_the_pages_and_be_freed_by_another_thread() {
     thread::spawn(move || drop(tables)).join().unwrap();
     assert_eq!(worker.settle(), [0; 4]);
 }
+
+#[test]
+fn an_aligned_block_may_be_allocated_and_freed_under_the_heaps_own_lock() {
+    let (done, is_done) = mpsc::channel();
+    thread::spawn(move || {
+        let worker = Worker::new(0);
+        let pages = worker.heap.heap.lock();
+        drop(std::hint::black_box(vec![Line(1); 8]));
+        drop(pages);
+        let _table = std::hint::black_box(vec![Line(1); 8]);
+        let [_, overflowed, _] = worker.heap.heap.lock().bytes();
+        done.send(overflowed)
+    });
+    assert_eq!(is_done.recv_timeout(Duration::from_secs(30)), Ok(with_header(8 * size_of::<Line>())));
+}
