@@ -1,7 +1,7 @@
 //! A deadline for a thread's sends, which holds even if the thread stops after its last look at the clock.
 //!
 //! The kernel reads each message of a call only as it comes to it, so a call can be spoilt by writing to its headers.
-//! At the deadline two parties do that:
+//! No interface promises that, so an instance tries it when it starts. At the deadline two parties spoil the call:
 //!
 //! - The thread itself, on a signal. If its whole process was stopped, it handles that before it runs another instruction.
 //! - A watchdog. A thread that is held up inside the kernel handles no signal until its call is over.
@@ -15,6 +15,7 @@ use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
 use ferry_wire::Time;
+use socket2::{Domain, Socket, Type};
 use tracing::warn;
 
 thread_local! {
@@ -89,8 +90,43 @@ fn expose(first: *mut libc::mmsghdr, count: usize) {
 ///
 /// The header must be [exposed](expose).
 unsafe fn spoil(header: *mut libc::mmsghdr) {
-    // SAFETY: meanwhile only the kernel reads this field, which is a whole word, and only this function writes it.
+    // SAFETY: meanwhile only the kernel reads this field, and only this function writes it. It is a whole word: with a C
+    // library in which it is an `int`, the pointer has another type and this does not compile.
     unsafe { AtomicUsize::from_ptr(&raw mut (*header).msg_hdr.msg_iovlen) }.store(SPOILT, SeqCst);
+}
+
+/// Warns if the watchdog could not stop a call on this kernel.
+pub fn check_alarm() {
+    let verdict = reads_headers_late();
+    if !matches!(verdict, Ok(true)) {
+        warn!(?verdict, "this kernel may finish a call that sends after the lease has ended");
+    }
+}
+
+/// Whether the kernel heeds a header that is spoilt during its call. Each datagram fills the socket, so the call waits at the
+/// second until the first has been read, and the third is spoilt before that.
+fn reads_headers_late() -> io::Result<bool> {
+    let (sender, receiver) = Socket::pair(Domain::UNIX, Type::DGRAM, None)?;
+    sender.set_send_buffer_size(0)?;
+    let data = vec![0u8; sender.send_buffer_size()? - 64];
+    let mut part = libc::iovec { iov_base: data.as_ptr().cast_mut().cast(), iov_len: data.len() };
+    // SAFETY: zero is the header of an empty datagram.
+    let mut headers: [libc::mmsghdr; 3] = unsafe { mem::zeroed() };
+    headers.iter_mut().for_each(|it| (it.msg_hdr.msg_iov, it.msg_hdr.msg_iovlen) = (&raw mut part, 1));
+    let first = AtomicPtr::new(headers.as_mut_ptr());
+    thread::scope(|scope| {
+        thread::Builder::new().spawn_scoped(scope, || {
+            let room = &mut [mem::MaybeUninit::uninit()];
+            while receiver.peek(room).is_err_and(|error| error.kind() == io::ErrorKind::Interrupted) {}
+            // SAFETY: the headers outlive this thread, and nothing but the kernel uses them meanwhile.
+            unsafe { spoil(first.load(SeqCst).add(2)) };
+            while receiver.recv(room).is_ok_and(|bytes| bytes > 0) {}
+        })?;
+        // SAFETY: there are three headers, and each points at `data`.
+        let sent = unsafe { libc::sendmmsg(sender.as_raw_fd(), first.load(SeqCst), 3, 0) };
+        receiver.shutdown(std::net::Shutdown::Read)?;
+        Ok(sent < 3)
+    })
 }
 
 extern "C" fn handle_signal(_: libc::c_int) {
@@ -223,6 +259,11 @@ mod tests {
     #[test]
     fn nor_does_a_thread_that_is_held_up_as_it_enters_the_kernel() {
         assert_eq!(send_late(false, true, TIMEOUT).unwrap_err().kind(), io::ErrorKind::WouldBlock);
+    }
+
+    #[test]
+    fn the_kernel_heeds_a_header_that_is_spoilt_in_the_middle_of_its_call() {
+        assert!(reads_headers_late().unwrap());
     }
 
     /// As when the whole machine is paused during the call.
