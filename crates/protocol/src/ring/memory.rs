@@ -3,16 +3,48 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use ferry_flows::prefetch;
 use yoke::Yoke;
 use yoke::erased::ErasedArcCart;
 
-use super::{CLOSED, WORD_BYTES};
+use super::{CLOSED, Position, RunHeader, Runs, WORD_BYTES};
 
 /// Words that another process may read or write at any moment.
 #[derive(Clone)]
 pub struct Memory {
     words: Yoke<&'static [AtomicU64], ErasedArcCart>,
     pub(super) copies: &'static Copies,
+}
+
+/// The memory that the other end writes. It may be mapped read-only, where a store would end the process, so this has none.
+pub(super) struct ReadOnly(Memory);
+
+impl ReadOnly {
+    pub fn new(memory: Memory) -> Self {
+        Self(memory)
+    }
+
+    /// Only a relaxed load is sure to work on such a mapping.
+    #[inline]
+    pub fn load(&self, word: usize) -> u64 {
+        self.0.words()[word].load(Ordering::Relaxed)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, word: usize) {
+        prefetch::item(self.0.words(), word);
+    }
+
+    #[inline]
+    pub fn run_header(&self, capacity: u64, at: Position) -> RunHeader {
+        Runs::of(&self.0, capacity).header(at)
+    }
+
+    /// See [`Runs::copy`].
+    #[inline]
+    pub fn copy(&self, capacity: u64, from: Position, bytes: usize, out: &mut Vec<u8>) {
+        Runs::of(&self.0, capacity).copy(from, bytes, out);
+    }
 }
 
 /// Relaxed loads and stores of many words. The compiler makes those one at a time, so a driver may bring faster ones.
