@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["N58"]
 harm = "lost packets"
 summary = "Fragments of UDP with no checksum are dropped at a shared address, even if only one tenant has a flow to their server."
-when = "UDP with no checksum, such as IPsec through a NAT, reaches a shared address in fragments. A router makes those of 1,500-byte packets if its tunnel to the tier carries less."
+when = "UDP with no checksum, such as IPsec through a NAT, reaches a shared address, or one that has had a VIP removed, in fragments. A router makes those of 1,500-byte packets if its tunnel to the tier carries less."
 effect = "The packets are dropped, and counted as `fragment_without_checksum`."
 remedy = "Let the outside tunnel carry 1,500 bytes, which takes an underlay of 1,550, or give the tenant its own address."
 +++

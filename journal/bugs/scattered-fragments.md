@@ -18,7 +18,7 @@ The fragments in between were also counted by an unkeyed hash of the two address
 
 ## Fix
 
-The limit applies to every IPv4 packet for the tier's addresses, unless it is hairpinned and the tier's own hash of its payload fits. The count is exact, and is kept for each peer, VNI, tenant and pair of hosts while one of their packets waits.
+The limit applies to every IPv4 packet from outside, unless it is hairpinned and the tier's own hash of its payload fits. The count is exact, and is kept for each peer, VNI, tenant and pair of hosts while one of their packets waits.
 
 ## Cost
 

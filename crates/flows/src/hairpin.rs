@@ -10,7 +10,7 @@
 //! come near each other, and UDP that has none is refused at an address that tenants share. What the tier cuts up on its way out from there is given one.
 
 use std::hash::Hasher;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::packet::checksum::Sum;
@@ -94,13 +94,22 @@ impl Policy {
         self.pool.only(ip.source()).is_some() || vip().is_some()
     }
 
-    /// Whether UDP at this address may be of more than one tenant. One that is retired or handed over keeps the flows that it had.
+    /// Whether UDP at this address may be of more than one tenant. It may unless all that leads there is known to be one's.
+    /// A retired VIP, and an address that is retired or handed over, keep the flows that they had.
     fn is_shared(&self, address: IpAddr) -> bool {
-        let is_a_tenants_own = |it| {
-            self.tenants.is_unshared(&it) && self.pool.only(it).is_some() && !self.handed_over.contains(&it)
+        let of_vips = self.vips.udp_networks.get(&address);
+        let is_ones = match address {
+            IpAddr::V4(it) if self.pool.has_address(it) => {
+                let holder = self.tenants.holder_of(address);
+                holder.is_some()
+                    && self.pool.only(it).is_some()
+                    && !self.handed_over.contains(&it)
+                    && of_vips.is_none_or(|&network| network == holder)
+            }
+            _ => of_vips.is_some_and(Option::is_some),
         };
-        matches!(address, IpAddr::V4(it) if self.pool.has_address(it) && !is_a_tenants_own(it))
-            || self.vips.shared_udp_hosts.contains(&address)
+        let [first, last] = [0, u16::MAX].map(|port| SocketAddr::new(address, port));
+        !is_ones || self.retired_vips.range(first..=last).next().is_some()
     }
 
     /// Readies a packet for being fragmented on its way out. Its server could join two tenants' pieces from a shared address,
@@ -114,30 +123,39 @@ impl Policy {
         }
     }
 
-    /// Whether a reassembled packet could have another tenant's bytes, with no checksum to show it.
+    /// Whether a reassembled packet from outside could have another tenant's bytes, with no checksum to show it.
     pub fn is_unprotected(&self, packet: &[u8]) -> bool {
         ip::split(packet)
             .is_ok_and(|(ip, payload)| lacks_checksum(ip, payload) && self.is_shared(ip.destination()))
     }
 
-    /// Whether a reassembled packet for one of the tier's addresses may have pieces of two. Workers of format 7 keep the
+    /// Whether a reassembled packet from outside may have pieces of two. Workers of format 7 keep the
     /// identification, so that counts only once none is left.
     pub fn is_misassembled(&self, packet: &[u8], spacing: Spacing) -> bool {
-        let Ok((ip, _, payload)) = ipv4::split(packet) else { return false };
-        if !self.pool.has_address(ip.destination()) && !self.vips.has_host(ip.destination().into()) {
-            return false;
+        let Ok((ip, payload)) = ip::split(packet) else { return true };
+        if !is_covered_by_its_checksum(ip, payload) {
+            return true;
         }
-        let has_wrong_sum = match Protocol::from_number(ip.protocol) {
-            Some(Protocol::Tcp) => !(ip.pseudo_header(payload.len() as u16) + Sum::of(payload)).is_right(),
-            Some(Protocol::Udp) if payload.get(6..8) == Some(&udp::NO_CHECKSUM) => false,
-            Some(Protocol::Udp) => udp_sum(ip, payload).is_some_and(|sum| !sum.is_right()),
-            Some(Protocol::Icmp) => !Sum::of(payload).is_right(),
-            None => false,
-        };
+        let ip::Header::V4(ip, _) = ip else { return false };
         // A checksum misses one wrong join in 65,536. So the tier's own hash must fit too, or else the pieces must be near.
         let is_hashed = self.all_workers_hash && self.is_hairpinned(ip) && self.is_own_source(ip, payload);
         let hash = is_hashed.then(|| self.identification(ip, payload)).flatten();
-        has_wrong_sum || hash.map_or(spacing == Spacing::Scattered, |it| it != ip.identification.get())
+        hash.map_or(spacing == Spacing::Scattered, |it| it != ip.identification.get())
+    }
+}
+
+/// Whether the checksum is right, and no byte lies outside it. UDP may have none, and other protocols reach no tenant.
+fn is_covered_by_its_checksum(ip: ip::Header, payload: &[u8]) -> bool {
+    let is_right = || (ip.pseudo_header(payload.len() as u16) + Sum::of(payload)).is_right();
+    match (ip.protocol(), ip) {
+        (None, _) => true,
+        (Some(Protocol::Icmp), ip::Header::V4(..)) => Sum::of(payload).is_right(),
+        (Some(Protocol::Icmp | Protocol::Tcp), _) => is_right(),
+        (Some(Protocol::Udp), _) => {
+            udp::split(payload)
+                .is_ok_and(|(header, _)| usize::from(header.total_bytes.get()) == payload.len())
+                && (lacks_checksum(ip, payload) || is_right())
+        }
     }
 }
 

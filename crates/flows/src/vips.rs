@@ -26,8 +26,8 @@ pub struct Vips {
     addresses: BTreeSet<SocketAddr>,
     /// The candidates of all services, by their numbers.
     pub backends: Arc<[BackendId]>,
-    /// The addresses at which UDP leads to more than one tenant.
-    pub shared_udp_hosts: HashSet<IpAddr>,
+    /// For each address that takes UDP, the network to which that leads, or None if it leads to several.
+    pub udp_networks: HashMap<IpAddr, Option<Network>>,
     /// The candidates of all IPv4 services. Every retransmission asks whether its backend is one, in the fast path.
     ipv4_candidates: HashSet<(u128, Network)>,
     /// For each backend that is not gone, its VIP, or None if it has several that take UDP.
@@ -71,13 +71,13 @@ impl Vips {
             }
         }
         let query_ports = query_ports(config);
-        let shared_udp_hosts = shared_udp_hosts(&services);
+        let udp_networks = udp_networks(&services);
         Self {
             ipv4_candidates: ipv4_candidates(&services),
             services,
             addresses,
             backends: backends.into(),
-            shared_udp_hosts,
+            udp_networks,
             udp_vips,
             query_ports,
         }
@@ -183,11 +183,13 @@ fn query_ports(config: &Config) -> HashMap<SocketAddr, u16> {
     pairs.filter_map(|(backend, vip)| Some((vip, answering.get(&backend)?.port()))).collect()
 }
 
-fn shared_udp_hosts(services: &HashMap<(u128, u32), Service>) -> HashSet<IpAddr> {
-    let udp = services.values().filter(|service| service.kind == Kind::BalancedUdp);
-    let pairs = udp.map(|service| (service.id.address.ip(), service.network));
-    let one_of_each = HashMap::from_iter(pairs.clone());
-    pairs.filter(|(host, network)| one_of_each[host] != *network).map(|(host, _)| host).collect()
+fn udp_networks(services: &HashMap<(u128, u32), Service>) -> HashMap<IpAddr, Option<Network>> {
+    let mut networks = HashMap::default();
+    for service in services.values().filter(|service| service.kind == Kind::BalancedUdp) {
+        let only = networks.entry(service.id.address.ip()).or_insert(Some(service.network));
+        *only = only.filter(|&it| it == service.network);
+    }
+    networks
 }
 
 fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, Network)> {

@@ -11,6 +11,8 @@ const OUTSIDE: u32 = 2;
 const SERVER: &str = "198.18.0.2:5004";
 const PORTS: [&str; 2] = ["203.0.113.1:40000", "203.0.113.1:40001"];
 const OWN_PORTS: [&str; 2] = ["203.0.113.2:40000", "203.0.113.2:40001"];
+/// The address of the last still has a VIP.
+const RETIRED_VIPS: [&str; 3] = ["198.51.100.3:1", "198.51.100.3:2", "198.51.100.4:2"];
 /// The first address of the pool is shared, the second is a tenant's own, and the third is retired. Of the VIPs' addresses,
 /// those that end in 1 take UDP for two tenants.
 const CONFIG: &str = "public = ['203.0.113.1-203.0.113.3']
@@ -21,6 +23,7 @@ const CONFIG: &str = "public = ['203.0.113.1-203.0.113.3']
         { address = '198.51.100.2:1', backends = [{ address = '172.16.0.2:2' }] },
         { address = '198.51.100.2:2', backends = [{ address = '172.16.0.2:3' }] },
         { address = '198.51.100.2:3', protocol = 'tcp', tenant = 'acme', backends = [{ address = '10.0.0.2:2' }] },
+        { address = '198.51.100.4:1', backends = [{ address = '172.16.0.2:4' }] },
         { address = '[2001:db8::1]:1', backends = [{ address = '[fd00:3::2]:1' }] },
         { address = '[2001:db8::1]:2', tenant = 'acme', backends = [{ address = '[fd00::2]:1' }] },
         { address = '[2001:db8::2]:1', backends = [{ address = '[fd00:3::2]:2' }] },
@@ -60,7 +63,8 @@ fn switch_after<'a>(fragments: impl IntoIterator<Item = &'a Vec<u8>>) -> Switch 
 
 /// Each with its VNI.
 fn switch_after_those_of<'a>(fragments: impl IntoIterator<Item = (u32, &'a Vec<u8>)>) -> Switch {
-    let tier = Tier::new(&format!("{CONFIG}\n{ROUTE}"));
+    let mut tier = Tier::new(&format!("{CONFIG}\n{ROUTE}"));
+    tier.cluster.table.retired_vips = RETIRED_VIPS.map(|it| it.parse().unwrap()).into();
     let mut switch = Switch::new(SWITCHES[0], applicant(0), 1);
     tier.order(&mut switch, tier.table());
     for (vni, fragment) in fragments {
@@ -93,6 +97,27 @@ fn a_servers_fragments_for_two_tenants_are_not_joined() {
         assert_eq!(accepted(one.iter().chain(&others).chain(&two)), u64::from(between) + 2);
         assert_eq!(accepted(one[1..].iter().chain(&others).chain(&two[..1])), u64::from(between));
     }
+}
+
+#[test]
+fn nor_are_a_clients_for_retired_vips_or_in_ipv6() {
+    for (client, vips) in [
+        (SERVER, [RETIRED_VIPS[0], RETIRED_VIPS[1]]),
+        ("[2001:db8:9::2]:5004", ["[2001:db8::1]:1", "[2001:db8::1]:2"]),
+    ] {
+        let [one, two] = [0, 1].map(|n| halves([client, vips[n]], 0, n as u8, true));
+        assert_eq!([accepted(&one), accepted([&one[0], &two[1]])], [1, 0], "{client}");
+    }
+}
+
+#[test]
+fn a_datagram_that_ends_in_its_first_fragment_takes_no_other_with_it() {
+    let mut forged = halves([SERVER, PORTS[0]], 0, 0, true)[0].clone();
+    let [source, destination] = [SERVER, PORTS[0]].map(|end| end.parse().unwrap());
+    let short =
+        <IpPacket>::to_vec(&IpPacket { source, destination, transport: Transport::Udp, payload: &[] });
+    forged[20..28].copy_from_slice(&short[20..]);
+    assert_eq!(accepted([&forged, &halves([SERVER, PORTS[1]], 0, 1, true)[1]]), 0);
 }
 
 #[test]
@@ -138,6 +163,8 @@ fn fragments_are_refused_and_counted_only_if_they_have_no_checksum_and_tenants_s
         ("203.0.113.3:40000", true),
         ("198.51.100.1:1", true),
         ("198.51.100.2:1", false),
+        ("198.51.100.3:1", true),
+        ("198.51.100.4:1", true),
         ("[2001:db8::1]:2", true),
         ("[2001:db8::2]:1", false),
     ] {
