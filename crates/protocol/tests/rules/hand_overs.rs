@@ -362,6 +362,12 @@ fn a_removed_tenants_hosts_do_not_go_on_as_the_default_tenants() {
 }
 
 #[test]
+fn a_named_tenant_does_not_pass_for_the_default_one_by_sending_from_outside_its_routes() {
+    let mut bench = Bench::new(&(routes("tenants", &[]) + &tenant("one", 1, &via("10.0.0.0/24", OLD))));
+    assert_eq!([HOST, NEIGHBOUR].map(|host| bench.open(OLD, 1, host).is_some()), [true, false]);
+}
+
+#[test]
 fn a_peer_that_speaks_for_a_range_with_no_route_opens_no_flow_for_its_next_holder_to_get() {
     let speaker =
         "['192.0.2.0/24', { side = 'tenants', prefix = '192.0.2.1/32', speaks_for = ['10.0.0.0/8'] }]";
