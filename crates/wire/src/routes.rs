@@ -199,6 +199,11 @@ impl Routes {
         })
     }
 
+    /// The `gateway` of the route that [`Self::longest`] has found.
+    pub fn gateway(&self, prefix: IpNet, target: &Target) -> Option<IpAddr> {
+        self.groups[target.group as usize].routes.get(&(target.network, prefix))?.1
+    }
+
     pub fn next_hops(&self, target: &Target) -> &[SocketAddr] {
         &self.groups[target.group as usize].settings.0
     }

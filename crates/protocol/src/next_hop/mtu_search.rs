@@ -14,7 +14,7 @@ use std::time::Duration;
 use ferry_wire::Time;
 
 /// Echoes come about once a second. Those that come sooner are retransmissions.
-const PROBE_EVERY: Duration = Duration::from_millis(900);
+pub const PROBE_EVERY: Duration = Duration::from_millis(900);
 /// How often a search begins: the size in use is confirmed again, and larger ones are tried.
 const SEARCH_EVERY: Duration = Duration::from_secs(30);
 /// So many lost probes rule out a size.
@@ -71,6 +71,11 @@ impl MtuSearch {
 
     pub fn mtu(&self) -> usize {
         self.mtu
+    }
+
+    /// What the host last said, if the MTU is less.
+    pub fn higher_host(&self) -> Option<usize> {
+        (self.mtu < self.host).then_some(self.host)
     }
 
     /// The MTU, if it is less than the host knows of. Where probes are dropped it may be stale, and a worker that

@@ -152,6 +152,41 @@ fn bundles_fit_the_mtu_that_probes_have_found() {
     assert_eq!(egress.least_mtu(), 1450);
 }
 
+/// Runs for a minute, in which only pings of up to these outer sizes are answered in VNIs 11 and 12. Returns, for each second,
+/// whether each tenant's packet of 1,400 bytes passes.
+fn tenants_behind_one_next_hop(answered: [usize; 2]) -> Vec<[bool; 2]> {
+    let route = "{ prefix = '10.0.0.0/24', via = ['127.0.0.1:4789'], mac = '02:00:00:00:00:07' }";
+    let lines =
+        [11, 12].map(|vni| format!("tenants.t{vni} = {{ vni = {vni}, routes = [{route}] }}\n")).concat();
+    let (mut egress, mut routes) = (egress(&lines, 1400), ferry_wire::routes::Routes::default());
+    routes.follow(&config(&lines));
+    egress.note_mtu(hop(1), 1500);
+    let [source, destination] = ["192.0.2.1:443", "10.0.0.1:1000"].map(|it| it.parse().unwrap());
+    let mut packet = Packet { source, destination, transport: Transport::Udp, payload: &[0; 1372] }.to_vec();
+    packet[6..8].copy_from_slice(&ipv4::DONT_FRAGMENT.to_be_bytes());
+    let second = |second| {
+        ping(&mut egress, second..second + 1, |_, datagram| {
+            let (vni, packet) = edge::packets(datagram).next().unwrap().unwrap();
+            packet[9] == 1 && 28 + datagram.len() <= answered[vni as usize - 11]
+        });
+        let network = |vni| routes.longest(vni, *destination.ip()).unwrap().1.network;
+        [11, 12].map(|vni| egress.send(network(vni), SlotId(0), &packet).is_ok())
+    };
+    (0..60).map(second).collect()
+}
+
+#[test]
+fn a_tenant_that_drops_large_pings_lowers_only_its_own_mtu() {
+    let passes = tenants_behind_one_next_hop([1300, 1500]);
+    assert!(passes.iter().all(|&[_, neighbours]| neighbours));
+    assert_eq!(passes.last(), Some(&[false, true]));
+}
+
+#[test]
+fn a_narrow_link_is_found_for_every_tenant_behind_it() {
+    assert_eq!(tenants_behind_one_next_hop([1300, 1300])[15..], [[false; 2]; 45]);
+}
+
 #[test]
 fn bundles_fit_their_routes_mtu() {
     let mut egress = egress(&format!("{ROUTE}\nmtu = 1450"), 8900);
