@@ -42,6 +42,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stalled-fragments-join](bugs/stalled-fragments-join.md): a stalled switch joined fragments that had come seconds apart
 - [tidy](bugs/tidy.md): merging a route into its tenant's wider one dropped its bundles
 - [unnamed-to-named](bugs/unnamed-to-named.md): a removed route of the default tenant passed for a named tenant with the same `mac`
+- [unrouted-source](bugs/unrouted-source.md): a named tenant escaped its quota by sending from addresses with no route
 - [upgrade-replays-removals](bugs/upgrade-replays-removals.md): an upgrade cut off hosts in a range that a tenant had left long before
 - [wider-hop-keeps-old-holder](bugs/wider-hop-keeps-old-holder.md): a range's last holder was let in by a wider route through its next hop
 
@@ -246,6 +247,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [half-close](bugs/half-close.md): a half-closed connection died after four idle minutes
 - [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answered forged TCP segments with no limit
 - [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
+- [martian-error](bugs/martian-error.md): an ICMP error from a martian address reached tenants
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
@@ -278,6 +280,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [mtu-forgotten](bugs/mtu-forgotten.md): a short cut makes a worker forget a path's MTU
 - [mtu-spreads](bugs/mtu-spreads.md): one instance's stale MTU spread to the whole tier
 - [neighbour-churn](bugs/neighbour-churn.md): unrelated neighbour entries starve every path
+- [neighbours-mtu](bugs/neighbours-mtu.md): one tenant's machine set the MTU for every tenant on its hypervisor
 - [no-descriptors](bugs/no-descriptors.md): a worker that is out of descriptors drops accepted packets, and anybody can bring that about
 - [oversize-bundle](bugs/oversize-bundle.md): edge bundles exceed the path's MTU
 - [release-before-sent](bugs/release-before-sent.md): a source releases while its last packets are still on its own host
@@ -522,17 +525,25 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [clock-set-back](bugs/clock-set-back.md): a wall clock that was set back made the packets in a switch's socket seem younger
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
+- [finished-capture](bugs/finished-capture.md) (**limit**): a copy of an unfinished packet is finished like a tunnel's
 - [forged-source](bugs/forged-source.md): a tenant's peer could use any source address
 - [fragment-size](bugs/fragment-size.md): fragments left larger than they came
 - [long-overload](bugs/long-overload.md): several seconds of overload delay packets by most of a minute
+- [long-tunnel-headers](bugs/long-tunnel-headers.md): a host's own Geneve with long options left with unfinished checksums
 - [nested-overlay](bugs/nested-overlay.md): a tenant's own overlay carried no TCP
+- [no-checksum](bugs/no-checksum.md) (**open**): fragments with no checksum are dropped though no other tenant could be meant
 - [order-across-switches](bugs/order-across-switches.md) (**limit**): a flow's packets keep their order for each switch, and not across switches
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
+- [scattered-fragments](bugs/scattered-fragments.md): a leftover fragment could be joined to another tenant's datagram a second later
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
 - [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
 - [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
+- [smuggled-vni](bugs/smuggled-vni.md): a tenant could send as another, and read another's packets
 - [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
+- [unchecked-joins](bugs/unchecked-joins.md): three kinds of joined packet were never checked, and could carry another tenant's bytes
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
+- [xdp-shared-filter](bugs/xdp-shared-filter.md): AF_XDP bypassed filters that it should have given way to
+- [xdp-unseen-bpf](bugs/xdp-unseen-bpf.md) (**open**): a switch finds BPF programs only when it starts
 
 ## The log and its witnesses
 
@@ -578,6 +589,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
+- [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
