@@ -23,10 +23,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [migrate-own](bugs/migrate-own.md): hosts in a range that was once another customer's lost packets when their next hop moved
 - [newcomer-changed-hands](bugs/newcomer-changed-hands.md): a new worker drops the packets of a range that changed hands long ago
 - [newcomer-vip](bugs/newcomer-vip.md): a new worker gave a VIP's waiting packets to its next tenant
+- [next-holder](bugs/next-holder.md) (**open**): a range's new holder can get the old holder's flows
 - [other-hop](bugs/other-hop.md): bundles were dropped from a next hop that the removed route never had
 - [other-protocol](bugs/other-protocol.md): a forward of TCP broke its host's UDP from the same port
 - [own-address-fragments](bugs/own-address-fragments.md): An address that had become a tenant's own could still have others' flows
 - [own-route-remembered](bugs/own-route-remembered.md): a route was remembered as removed when only part of it changed hands
+- [paused-former-backend](bugs/paused-former-backend.md) (**open**): a removed backend's stream is taken for a call after a pause
 - [peer-bundles-old-holder](bugs/peer-bundles-old-holder.md): a removed tenant's bundles passed from one of its peers
 - [readded-forward-refuses](bugs/readded-forward-refuses.md): a forward that was put back refused its own live UDP flows
 - [removal-closes-side](bugs/removal-closes-side.md): removing any named tenant closed a tenants' side that had no routes
@@ -49,7 +51,9 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## Backups and restores
 
 - [abandoned-size](bugs/abandoned-size.md): an upgrade took up a scale that the old build had given up
+- [answers-leave-by-nat](bugs/answers-leave-by-nat.md) (**open**): after a lost log, a backend that nobody remembers has its answers translated
 - [backup-exit-code](bugs/backup-exit-code.md): a refused backup or restore exits with 1
+- [backup-too-large](bugs/backup-too-large.md) (**open**): a backup succeeds, and cannot be restored to the same etcd
 - [drained-refilled](bugs/drained-refilled.md): a restore filled a drained instance
 - [edit-before-survivors](bugs/edit-before-survivors.md): a comparison undid changes that were confirmed after the restore
 - [former-vip-address](bugs/former-vip-address.md): a restore forgot a public address that had been a VIP
@@ -61,6 +65,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [own-etcd-restore](bugs/own-etcd-restore.md): a restore's own record was too large for etcd, and no coordinator led
 - [recovered-into-lost-tier](bugs/recovered-into-lost-tier.md): a switch that was restarted before the last old instance blocks the new tier
 - [recovered-switch-leaves](bugs/recovered-switch-leaves.md): a recovered switch takes a partition for the end of its tier
+- [refounded-misses-orphan](bugs/refounded-misses-orphan.md) (**open**): a tier that is founded anew may not know a lost flow for one
 - [regained-range](bugs/regained-range.md): a restore took a range that its tenant had again
 - [restore-before-finalize](bugs/restore-before-finalize.md): a restore while format 7 is active forgets removed routes
 - [restore-cuts-too-large](bugs/restore-cuts-too-large.md): a restore waits for ever if the routes that it cuts do not fit in one write
@@ -100,8 +105,10 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [kill-untold-ping](bugs/kill-untold-ping.md): neither end of a killed ping is told
 - [one-blind-checker](bugs/one-blind-checker.md): one instance could take a backend out for all, or keep it out
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
+- [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md) (**open**): a leader with a slow clock puts off a drain's deadline for its successors too
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
 - [twin-ends-drain](bugs/twin-ends-drain.md): removing a TCP VIP ended another VIP's draining UDP flows at the same address and port
+- [verdict-holds-packets](bugs/verdict-holds-packets.md) (**open**): with very many backends, each change of health holds all packets
 - [who-backend-or-tenant](bugs/who-backend-or-tenant.md): a backend's flow and the default tenant's look the same
 
 ## Commands, the API and upkeep
@@ -113,6 +120,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [down-deletes-keys](bugs/down-deletes-keys.md): `ferry down` deletes a real tier's keys from a folder that is no local tier's
 - [endless-catch-up](bugs/endless-catch-up.md): a node that misses some changes of a large configuration never catches up
 - [green-page](bugs/green-page.md): the page and the status are green while the tier is in trouble
+- [hung-worker](bugs/hung-worker.md) (**open**): one hung worker keeps its instance from exiting, and stops a key rotation
+- [id-clash-with-no-leader](bugs/id-clash-with-no-leader.md) (**open**): two instances with one id displace each other while no coordinator leads
 - [impatient-search](bugs/impatient-search.md): a command gave up a search for flows that was making progress
 - [in-force](bugs/in-force.md): `ferry config` says "in force everywhere" while a switch has not got the change
 - [keyless-search](bugs/keyless-search.md): a request carried on another's search for ports, and ended a connection
@@ -140,6 +149,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [duration-crash](bugs/duration-crash.md): a duration that overflowed crashed the coordinator
 - [early-next-hop](bugs/early-next-hop.md): a tenant's new next hop was used before every switch admitted it
 - [fast-leader-ends-drain](bugs/fast-leader-ends-drain.md): a new leader with a fast clock ends drains early
+- [forward-ends-new-flow](bugs/forward-ends-new-flow.md) (**open**): a flow that opens just as its port is forwarded is ended with no `--force`
 - [forward-unseen](bugs/forward-unseen.md): a forward took a port that a flow had, because its slot was not searched
 - [freed-vni-to-tenant](bugs/freed-vni-to-tenant.md): a named tenant could get a VNI that a late node still took for a side's
 - [health-port-ends-flow](bugs/health-port-ends-flow.md): a health check took a port that was in use
@@ -171,6 +181,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [half-deaf](bugs/half-deaf.md): an instance that hears only a few switches gets its heirs after six seconds
 - [late-heirs](bugs/late-heirs.md) (**open**): a dead instance's flows are not reset within five seconds
 - [late-switch-loss](bugs/late-switch-loss.md): after a death, a switch that is late with the table drops the packets of the heir's live flows
+- [leader-cut-before-fence](bugs/leader-cut-before-fence.md) (**open**): a failover takes over five seconds if the leader is cut off just before the fence
 - [missed-deal](bugs/missed-deal.md): a switch that misses the first deal drops live flows' packets
 - [mute-leader](bugs/mute-leader.md): a leader that nobody hears names heirs, and they never serve
 - [named-side-many](bugs/named-side-many.md) (**open**): 64 mute next hops hide that an instance has lost a whole side
@@ -178,10 +189,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [quarantine-behind-stalled-disks](bugs/quarantine-behind-stalled-disks.md) (**open**): a quarantine outlasts its timeout while a switch leaves and the witnesses' disks stall
 - [relay-fills](bugs/relay-fills.md): each retry of a scale left more slots with the same relay
 - [second-blip](bugs/second-blip.md): two cuts of 1.5 s in a row cost an instance its flows
+- [slow-after-freeze](bugs/slow-after-freeze.md) (**open**): an instance was slow to serve again after all had been frozen
 - [slow-disks](bugs/slow-disks.md): slow disks keep successors from the nodes, and leaders change twice a second
 - [slow-link-fenced](bugs/slow-link-fenced.md): an instance whose link is slow loses all its flows
 - [slow-log-fence](bugs/slow-log-fence.md): a slow log gets a healthy instance fenced, or all of them
 - [stale-heir](bugs/stale-heir.md): an heir that wakes after it was replaced makes a late switch drop the next heir's packets
+- [unexplained-refusals](bugs/unexplained-refusals.md) (**open**): live flows were refused under random faults, for no known reason
 - [unstored-fence](bugs/unstored-fence.md): a fence that the witnesses cannot store resets connections once their disks are mended
 
 ## Formats and upgrades
@@ -192,6 +205,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [expired-rotation](bugs/expired-rotation.md): a rotation that is finished too late cuts the nodes off
 - [lost-authority](bugs/lost-authority.md): a key directory that has lost `authority.json` cannot be rotated
+- [lying-node](bugs/lying-node.md) (**open**): one node's false reports can mislead the tier
 - [old-authority](bugs/old-authority.md): an `authority.json` from a backup overwrites newer keys
 - [old-hosts](bugs/old-hosts.md): an `authority.json` from before a change of hosts undoes it
 - [refused-revoke](bugs/refused-revoke.md): a refused `ferry keys revoke` revokes the node all the same
@@ -204,12 +218,14 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## Links between nodes
 
 - [ageless-packet](bugs/ageless-packet.md): a packet can wait for ever for its age
+- [between-machines](bugs/between-machines.md) (**open**): across machines, runs have lost packets and fallen seconds behind
 - [changed-core](bugs/changed-core.md): a worker that changes cores overtakes its own packets
 - [core-wait](bugs/core-wait.md) (**requirement**): on a machine with no core to spare, a move pauses flows for over 50 ms
 - [deadline-40](bugs/deadline-40.md) (**open**): `hold_deadline = "40ms"` breaks the 50 ms
 - [failover-spills-rings](bugs/failover-spills-rings.md): a failover in a large tier sent thousands of links from their rings to UDP
 - [forged-icmp](bugs/forged-icmp.md): any host that can send ICMP to an instance makes it drop other tenants' packets
 - [heavy-slot](bugs/heavy-slot.md) (**requirement**): a slot that fills half of a switch's store within one hold never moved
+- [joins-never-end](bugs/joins-never-end.md) (**open**): nodes never join if their tables take over about five seconds to arrive
 - [large-hand-over](bugs/large-hand-over.md): a slot whose flows change faster than they are copied was paused for too long, or did not move
 - [late-abort](bugs/late-abort.md) (**open**): a hold's abort came too late for a small store, and the switch dropped packets
 - [long-linger](bugs/long-linger.md) (**open**): a hold comes on top of a doubled linger
@@ -225,14 +241,18 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Moves
 
+- [crowded-scale-stalls](bugs/crowded-scale-stalls.md) (**open**): on a very crowded host, scales have stalled
 - [false-flip](bugs/false-flip.md): a rewound log sends the switches a route for a move that never happened
+- [leader-dies-in-rescue](bugs/leader-dies-in-rescue.md) (**open**): a leader's death delays the slots that leave an overloaded worker
 - [long-rest](bugs/long-rest.md): a destination that has just become overloaded holds up the move that would end the overload
 - [open-move](bugs/open-move.md): a move whose source the leader cannot hear never closes, and blocks every operation
+- [second-move-merges](bugs/second-move-merges.md) (**open**): a second move makes a destination's own packets wait behind a moved backlog
 - [stale-plan](bugs/stale-plan.md): a scale just after a burst of new flows ended out of balance
 
 ## NAT and TCP tracking
 
 - [backend-stream](bugs/backend-stream.md): a backend's stream passed under another VIP's address
+- [believed-resets](bugs/believed-resets.md) (**open**): connections that Linux has reset keep their flows for two hours
 - [blind-reset](bugs/blind-reset.md) (**open**): someone who could not see an idle connection could end it
 - [dear-early-reuse](bugs/dear-early-reuse.md): one tenant's SYNs to a worn-out server overload a worker
 - [dns-timeout](bugs/dns-timeout.md): `timeouts.dns_ntp` is silently capped by `timeouts.udp`
@@ -250,13 +270,16 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [martian-error](bugs/martian-error.md): an ICMP error from a martian address reached tenants
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
+- [retired-addresses-slow](bugs/retired-addresses-slow.md) (**open**): a large pool with many retired addresses makes new flows expensive
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
 - [reuse-hangs](bugs/reuse-hangs.md): short connections hang on a port that their server has in TIME-WAIT
 - [reused-port](bugs/reused-port.md): a busy connection was reset if it reused a port about 274 s after the last
 - [router-hold](bugs/router-hold.md) (**limit**): a silent switch costs new flows until the router has left it
+- [same-first-number](bugs/same-first-number.md) (**open**): a device that reconnects from the same port and sequence number hangs for two hours
 - [same-mac](bugs/same-mac.md): a range's new holder with the same MAC address got the old holder's flows
 - [steered-handshake](bugs/steered-handshake.md) (**open**): a retransmitted SYN went to another backend
 - [stray-syn-ack](bugs/stray-syn-ack.md): one stray SYN-ACK in 255 passed for the answer to a client's new SYN
+- [third-answer](bugs/third-answer.md) (**open**): only a server's first two different SYN-ACKs pass
 - [two-syn-acks](bugs/two-syn-acks.md): a client that acknowledged the first of two different SYN-ACKs was reset
 - [unanswered-strays](bugs/unanswered-strays.md): a ping to the tier, a tenant's echo reply and GRE got no answer
 - [unheard-challenge](bugs/unheard-challenge.md) (**open**): a port could not be used again if both ends lost its connection and neither heard a challenge
@@ -268,6 +291,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [arp-probe-lost](bugs/arp-probe-lost.md): packets for an unresolved next hop are lost if ARP fails
 - [backlog-silences-hop](bugs/backlog-silences-hop.md): a worker's own backlog makes a healthy next hop silent, and its flows are reordered
 - [backlog-to-dead-hop](bugs/backlog-to-dead-hop.md): after a short cut, packets go to a next hop that is known to be dead
+- [bundle-downgrade](bugs/bundle-downgrade.md) (**open**): a next hop that goes back to bundles of version 1 loses a second of packets
 - [dead-hop](bugs/dead-hop.md): flows leave a dead next hop after more than 1.5 s
 - [egress-drops](bugs/egress-drops.md): a worker drops the tier's own bursts on a link that has room for them
 - [full-link-blocks-drain](bugs/full-link-blocks-drain.md): traffic that fills a slow link keeps an instance from draining
@@ -290,6 +314,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [spoilt-health-check](bugs/spoilt-health-check.md): one route spoils the health check of another
 - [squatted-ports](bugs/squatted-ports.md): any user of an instance's host can make it drop accepted packets
 - [throttled-next-hop](bugs/throttled-next-hop.md): a next hop that answered no pings could not use all of its link
+- [too-big-unlimited](bugs/too-big-unlimited.md) (**open**): errors about packets that are too big have no limit on their rate
 - [unanswered-release](bugs/unanswered-release.md) (**open**): a path that stalls, or is far, is reordered at the next hop
 - [uncounted-release](bugs/uncounted-release.md): the log may call a move confirmed that was not
 - [unheard-leave](bugs/unheard-leave.md): a source leaves before its destination has heard that a wait is over
@@ -310,6 +335,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [far-spare](bugs/far-spare.md) (**open**): a scale fills a far spare though a near one is free
 - [flood-delays](bugs/flood-delays.md) (**open**): beside a flood at one VIP, some requests of other tenants take over 50 ms
 - [flood-harms-open-flows](bugs/flood-harms-open-flows.md): a flood at one VIP costs other tenants' open flows their packets
+- [flood-keeps-out](bugs/flood-keeps-out.md) (**open**): in a SYN flood, another VIP's connections did not pass
 - [forward-never-opens](bugs/forward-never-opens.md) (**open**): a UDP port that was forwarded just after a failover stayed closed while a client kept trying
 - [half-full-first-cut](bugs/half-full-first-cut.md): light senders are shed once as a store passes half full
 - [half-full-store](bugs/half-full-store.md): light senders were shed with heavy ones while a store was about half full
@@ -365,6 +391,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [surge-tail](bugs/surge-tail.md): the last packets of a steep overload were late in a large tier
 - [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
 - [tenants-shed-first](bugs/tenants-shed-first.md) (**open**): tenants are shed before a forged flood from outside
+- [two-floods](bugs/two-floods.md) (**open**): a link keeps only one flood from delaying the other packets
 - [uneven-shedding](bugs/uneven-shedding.md): a run reports that moving slots shed more than the others
 - [unreported-overload](bugs/unreported-overload.md): the judge ends a killed worker's overload too soon
 - [viewer-crowds-operator](bugs/viewer-crowds-operator.md): beside many viewers, a slow leader answers no command
@@ -392,12 +419,15 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [port-53-remapped](bugs/port-53-remapped.md): a successor remapped other UDP at ports 53 and 123 in silence
 - [quota-after-move](bugs/quota-after-move.md): each move gave a tenant its quota of ports afresh
 - [real-dns-after-failover](bugs/real-dns-after-failover.md): After a failover, some real DNS and NTP is refused for as long as other UDP
+- [refused-too-long](bugs/refused-too-long.md) (**open**): some simulated runs refuse new flows for longer than the quarantine
 - [second-answer](bugs/second-answer.md): a very late second answer to a query could reach another client
+- [shared-refusal-notes](bugs/shared-refusal-notes.md) (**open**): one flood can use up a successor's notes of whom it has refused
 - [stalled-stream](bugs/stalled-stream.md): after a switch has stalled, a server's stream reaches another tenant
 - [stray-after-move](bugs/stray-after-move.md): Long after a failover, a stray that followed a move barred its server
 - [stream-after-query](bugs/stream-after-query.md): a server that streamed after a lookup had ended reached the port's next tenant
 - [two-dns-vips](bugs/two-dns-vips.md): Tenants' lookups at a DNS VIP are refused if another VIP shares its backend
 - [udp-after-death](bugs/udp-after-death.md) (**limit**): after a death, a tier with room refuses new UDP
+- [unexplained-mappings](bugs/unexplained-mappings.md) (**open**): two checks saw mappings that they could not account for
 
 ## Sizing and the planner
 
@@ -413,6 +443,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [drained-heir](bugs/drained-heir.md): a drained instance inherits while another spare stands by
 - [false-fill](bugs/false-fill.md): `ferry fill N` says `complete` when N has no slot
 - [false-ready](bugs/false-ready.md): a follower says that it is ready while the log is dead and nobody leads
+- [firewall-stops-autoscaler](bugs/firewall-stops-autoscaler.md) (**open**): one tenant's firewall can keep the whole tier from growing
+- [flood-grows-tier](bugs/flood-grows-tier.md) (**open**): a flood makes the autoscaler grow the tier to its limit
 - [heavy-slot-first](bugs/heavy-slot-first.md): a plan overloads a worker on the way to an even end
 - [hop-blocks-growth](bugs/hop-blocks-growth.md): a spare is not filled though its flows would use another next hop
 - [hopping-slots](bugs/hopping-slots.md): a switch became unready while the slots kept changing workers
@@ -425,6 +457,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lapsed-drain](bugs/lapsed-drain.md): a drain that did not fit was admitted beside a dead switch
 - [late-join](bugs/late-join.md): a late request to join listed a switch again that had left
 - [merged-vip-gap](bugs/merged-vip-gap.md): merging two VIPs closed one of them while the change waited
+- [most-slots-busy](bugs/most-slots-busy.md) (**open**): a tier with the most slots that are allowed is busy at rest
 - [named-side](bugs/named-side.md): an instance that has lost every named tenant's host keeps its slots
 - [narrowed-vip-ends-udp](bugs/narrowed-vip-ends-udp.md): splitting a VIP ended the UDP flows of a new backend for TCP
 - [overtaken-report](bugs/overtaken-report.md): a late report makes a worker with no lease pass for a successor
@@ -433,6 +466,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [short-operation](bugs/short-operation.md): a drain, a fill or a roll ends well with too few instances serving
 - [short-sample](bugs/short-sample.md): whether a shrink would overload the tier is judged on a tenth of a second
 - [stale-leave](bugs/stale-leave.md): a leader lets a worker go on an old word, and moved packets wait half a second
+- [stalled-scale-uneven](bugs/stalled-scale-uneven.md) (**open**): a scale can be called complete though a long stall has left it uneven
 - [unchecked-fill](bugs/unchecked-fill.md): a restarted instance is filled before it has reported that a next hop ignores it
 - [unheard-destination](bugs/unheard-destination.md): an instance that the leader does not hear is given slots
 - [unheard-source](bugs/unheard-source.md) (**open**): growth does not relieve an instance that is not heard
@@ -444,6 +478,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [cordon](bugs/cordon.md): a cordoned instance is filled when another has SIGTERM, or dies
 - [cut-switch-holds-exit](bugs/cut-switch-holds-exit.md) (**open**): a switch that the leader does not hear keeps an empty instance running
 - [dead-switch-newcomer](bugs/dead-switch-newcomer.md) (**open**): an instance that starts beside a dead switch waits the router's hold time again
+- [foreign-switch-drops](bugs/foreign-switch-drops.md) (**open**): a switch of a lost log dropped a packet as it left
 - [forgotten-too-soon](bugs/forgotten-too-soon.md): flows that lost their packets at a switch ended when it was forgotten, or their slots moved
 - [full-socket](bugs/full-socket.md): flows behind a frozen switch were remapped once its socket was full
 - [last-voters](bugs/last-voters.md) (**limit**): stopping most switches while no coordinator leads stops all traffic
@@ -463,6 +498,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [arp-stalls-switch](bugs/arp-stalls-switch.md): one tenant's ARP requests delay every other tenant's packets
 - [folded-for-good](bugs/folded-for-good.md) (**open**): Nothing is folded or unfolded once it is there
 - [forced-route-takeover](bugs/forced-route-takeover.md): a named tenant's flows were not ended when a route in `edge.routes` took its hosts
+- [forged-too-big](bugs/forged-too-big.md) (**open**): one tenant can lower a server's path MTU for all who share its public address
 - [fullest-own-address](bugs/fullest-own-address.md): the fullest slot's figure is too low for a tenant with addresses of its own
 - [neighbour-unpairs](bugs/neighbour-unpairs.md): hosts changed their public address when other addresses came or went
 - [one-tenant-wears-out-server](bugs/one-tenant-wears-out-server.md): one tenant could keep all others from a server
@@ -483,6 +519,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [nat-log-sync](bugs/nat-log-sync.md): the NAT log repeats a failed sync as if that saved the data
 - [sigterm-full-disk](bugs/sigterm-full-disk.md): an instance that exits drops its unwritten NAT log in silence
 - [stranded-spool](bugs/stranded-spool.md): a killed instance's last NAT log lines stay in memory
+- [tenant-fills-nat-log](bugs/tenant-fills-nat-log.md) (**open**): one host can fill the NAT log's disk, and so get everybody refused
 - [unlinked-log](bugs/unlinked-log.md): a worker goes on writing to a NAT log that has been deleted
 - [who-after-ended-flow](bugs/who-after-ended-flow.md): after the tier has ended one flow, `ferry who` is certain and wrong about other ports
 - [who-clock](bugs/who-clock.md): after a step of the clock, `ferry who` is certain and wrong
@@ -493,6 +530,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [who-forward](bugs/who-forward.md): `ferry who` and `ferry flow` say that nobody has a forwarded port
 - [who-neighbour](bugs/who-neighbour.md): another tier's restore makes `ferry who` say that nobody had a live flow's port
 - [who-old-forward](bugs/who-old-forward.md): after an upgrade, `ferry who` says that nobody had an older forward
+- [who-old-tiers](bugs/who-old-tiers.md) (**open**): old NAT logs of two tiers in one folder can mislead `ferry who`
 - [who-pruned](bugs/who-pruned.md): once a long flow's opening is pruned, `ferry who` cannot name it, and may be falsely certain
 - [who-refounded](bugs/who-refounded.md): `ferry who` is certain and wrong on the logs of a tier that was founded again
 - [who-short-gzip](bugs/who-short-gzip.md): one compressed file that is cut short keeps `ferry who` from answering
@@ -516,6 +554,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [pause-behind-slow-link](bugs/pause-behind-slow-link.md): a worker misses its own pause when its switches' answers are slow
 - [silent-switch](bugs/silent-switch.md): the tier has to guess what a silent switch has been sent
 - [slow-link-doubt](bugs/slow-link-doubt.md): behind a slow link, ever more replies were refused as doubtful
+- [udp-refused-with-no-leader](bugs/udp-refused-with-no-leader.md) (**open**): beside a dead switch and a dead instance, a tier with no leader refuses new UDP
 - [unknown-switch](bugs/unknown-switch.md): one partition ends a flow whose packet arrived in time
 
 ## The edge
@@ -554,6 +593,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [emptied-owner](bugs/emptied-owner.md): another tier could take the prefix of an emptied etcd
 - [empty-database](bugs/empty-database.md): a database with no bytes kept its member out for good
 - [etcd-36-with-users](bugs/etcd-36-with-users.md): no coordinator led on etcd 3.6.4 with users
+- [fenced-serves-again](bugs/fenced-serves-again.md) (**open**): a fenced instance serves again after every record of its fence is put back
 - [forgotten-switch](bugs/forgotten-switch.md): a switch that was forgotten comes back, says that it is ready, and loses packets
 - [large-snapshot](bugs/large-snapshot.md): nothing could be logged once a snapshot outgrew etcd's request limit
 - [late-renewal](bugs/late-renewal.md): with no leader and a dead rack, one switch's restart stops all traffic
@@ -561,17 +601,23 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [log-backoff](bugs/log-backoff.md): after a partition, the log stays down for as long again
 - [log-metrics-port](bugs/log-metrics-port.md): a host with no keys makes a member of the log take any amount of memory
 - [looped-database](bugs/looped-database.md): one wrong bit hung the inspection of a disk
+- [move-after-power-cut](bugs/move-after-power-cut.md) (**open**): a member cannot be given a new address, as documented, after a power cut
 - [no-revival](bugs/no-revival.md) (**open**): with no leader and a dead switch, a restarted switch revives no lease
 - [old-copy](bugs/old-copy.md): a switch takes the same incarnation twice, and its packets vanish
+- [old-disk-not-repaired](bugs/old-disk-not-repaired.md) (**open**): on an operator's etcd, one old disk can leave the tier with no leader
 - [oversize-change](bugs/oversize-change.md): one large change left the tier with no leader
 - [own-etcd-rewind](bugs/own-etcd-rewind.md): an unmodified etcd votes on an old disk
+- [quorum-after-full-disks](bugs/quorum-after-full-disks.md) (**open**): the log is slow to return after all its disks were full
 - [read-only-disk](bugs/read-only-disk.md): after a power loss, one read-only disk keeps the log down, though two disks are good
+- [reboot-deadlock](bugs/reboot-deadlock.md) (**open**): rebooting one host at a time can stop all traffic
 - [recovered-old-build](bugs/recovered-old-build.md): an upgrade is finalized over a switch that runs the old build
 - [refused-backup-writes](bugs/refused-backup-writes.md): a refused backup stopped compaction
 - [replaced-member-votes](bugs/replaced-member-votes.md): a replaced log member still voted
 - [rewound-hosts](bugs/rewound-hosts.md): switches that start from snapshots give a slot two owners
 - [rewound-log](bugs/rewound-log.md): a log whose disks were all put back gives a slot two owners
 - [slow-log-read](bugs/slow-log-read.md): a large log was never read over a slow link
+- [snapshot-deposes](bugs/snapshot-deposes.md) (**open**): a large snapshot on slow links takes the log down, and it stays down
+- [vip-edits-grow-log](bugs/vip-edits-grow-log.md) (**open**): with very many backends, each edit of a VIP grows the log by megabytes
 - [witness-gaps](bugs/witness-gaps.md): a log that is put back with its witnesses is led behind a partition
 - [witness-majority](bugs/witness-majority.md) (**open**): a few dead switches of a large tier can stop every failover
 

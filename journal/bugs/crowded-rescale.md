@@ -38,6 +38,8 @@ A crowding that lasts longer still sheds, since without that packets waited for 
 If a worker loses part of its core during a move, for whatever reason, its packets may wait 450 ms times its overload before shedding shortens the queue.
 That breaks the 250 ms where they held before this fix. A source at 80% that loses half its core for good delays packets by 531 ms and then sheds, against 190 ms with no move.
 
+In an independent test at 2c715550, a scale shed 67,666 packets on a worker that was full but had shed none before. It was one run, and was not traced.
+
 ## Tests
 `a_rescale_that_crowds_its_sources_core_for_long_sheds_nothing` in `crates/sim/tests/races/overload/waits.rs` is expected to fail. `one_that_crowds_it_for_longer_sheds_only_what_the_core_cannot_carry` bounds the loss.
 

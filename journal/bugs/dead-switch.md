@@ -39,6 +39,8 @@ and a worker drops what it has set aside when the switch dies. The first is a tr
 ## Cost
 None. But the fix for [outlived-switch](outlived-switch.md) drops a few more.
 
+A switch also ends itself with a panic if something writes over its own half of a ring, since that is the only copy of those packets. The case `ring-nonsense` allows that.
+
 ## Tests
 Expected to fail: `a_packet_outlives_the_switch_that_accepted_it` in `crates/protocol/tests/rules/ingress.rs`.
 

@@ -22,5 +22,7 @@ The larger part then lasts for some tenths of a second, and other packets wait b
 ## Fix
 None yet. The worker knows how long its queue is, and could say so with each acknowledgement. The switches would then not have to guess.
 
+With a flood that came and went amid rescales on one crowded core, [other tenants lost 1,376 of 50,000 packets](../runs/check-of-early-admission.md). That was not traced, or repeated on idle cores.
+
 ## Tests
 Only those cases show it.

@@ -3,7 +3,7 @@ status = "open"
 severity = "low"
 breaks = []
 harm = "refusal"
-summary = "An address or a tenant cannot be folded or unfolded once it is there."
+summary = "An address or a tenant cannot be folded or unfolded once it is there, so some commands that worked before folding are refused."
 when = "A tier has over 512 slots. An address that a folded tenant had is to be shared or given to an unfolded tenant, or a folded tenant is to use other addresses. Or an address of the pool is given to a tenant."
 effect = "The first three are refused. In the last the tenant is not folded, and gets only a small part of its address's ports."
 remedy = "Give each new tenant an address that is new to the pool, or that a folded tenant had."
@@ -22,6 +22,10 @@ An address that is retired could change its home once a count of all slots has f
 The change must reach every switch before the address is used again, as a new address does. That would let an address go back to the shared pool, and let a new tenant fold one that has drained.
 
 A tenant that has flows needs more: a bitmap of the slots that have been folded, filled in rounds, each of which closes to the tenant the slots in which it has nothing.
+
+## Old scripts
+An independent test at 2c715550 found three commands that work in ad4df48b and now exit with 2, in a tier of over 512 slots: `tenant set --remove-public` of a tenant's only address, `config add-public` of a removed tenant's address, and `tenant set --public` of such an address.
+The cause is that a new tenant with an address of its own is folded by default. To fold only on request would let those scripts run again.
 
 ## Tests
 

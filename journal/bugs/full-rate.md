@@ -42,6 +42,11 @@ Not tried: to put the word of releases into the request for a lease, which chang
 ## Cost
 None.
 
+## Failures that were not traced
+- `make large-faults` [has never passed whole](../runs/busy-tiers.md). `bad-evening` failed on idle cores with 78 ms, and `dying-leaders` once with 104 ms.
+- One run of `harborline-killed` lost 471,916 packets beyond those shed, and [four other runs](../runs/the-evening.md) counted up to 3.3 million violations. Those runs were invalid. In a later one, such a loss fitted the drops at the runner's own sockets, which count a coalesced run once. That is inferred for these.
+- Another shed 736 packets before its measured traffic began, probably while its flows were being opened.
+
 ## Tests
 Only `make evening` and its variants show it. No test in `make test` can: the run needs 32 cores and 24 GB to itself, and its verdict is a matter of the machine's speed,
 which the simulator does not have. What a full machine does to a pause has its race under [core-wait](core-wait.md).

@@ -56,6 +56,8 @@ What follows is read from the runs' faults and moves. No packet was followed.
 
 The last three fail 1.6 s or more after the last fault or failover, and after further scales, which would have merged any side queue. So they were probably only redrawn.
 
+At 2c715550, five of 44,686 fresh seeds of all kinds shed, delayed or dropped packets, and were not traced: 1000001997000019, 1000001997000199, 11540250000093600206, 15420000001994402603 and 102000500094803844.
+
 ## Fix
 A worker whose core is full while packets wait in a switch is now behind, though it runs out of packets. That leaves one whose ring is so small that it really idles for a twentieth of its time.
 With a ring of 2 KiB, a latency of 500 µs, a store of 128 KiB and twice the load that it carries, a destination still let its store fill. Real rings have 512 KiB or more.

@@ -29,6 +29,8 @@ An old copy of the disk with no leader in reach gets past both rules. [Catching 
 It was tried to have witnesses report every stall, so that the leader logs no replacement meanwhile. That left only the first 2 s of a stall. It was undone because seed 2000000526 then took another course, and refused UDP after a quarantine
 while a switch with a stalled disk was listed and silent. That failure is not traced.
 
+Seed 23000003094405482 lost an accepted packet at 2c715550, with real lookups. A switch recovered from an old disk, and the join of its earlier process then fenced it. It looks like this bug, with a stalled log as the trigger.
+
 ## Tests
 - `a_switch_that_crashes_twice_while_most_disks_stall_loses_no_packet_when_they_go_on` in `crates/sim/tests/races/recoveries.rs`
 - `nor_if_the_second_process_hears_no_leader_at_first` in `crates/sim/tests/races/recoveries.rs`

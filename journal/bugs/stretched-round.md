@@ -25,6 +25,8 @@ But a worker says that a switch has answered only if the last answer is at most 
 
 Count a switch as answering while its answer to the last request has come, and is at most two rounds old. That changes the reports of every seed whose switches start one after another, and was not built.
 
+Five fresh seeds had this symptom, and were not traced: 8000003082008378 and 324000001982011294 at c4185edd, and 160000500094605714, 20000500094206731 and 62000500094207562 at 2c715550.
+
 ## Tests
 
 - Expected to fail: `switches_that_join_do_not_put_off_the_next_request_to_another` in `crates/protocol/src/lease/round.rs`

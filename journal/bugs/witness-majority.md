@@ -19,5 +19,7 @@ Given those witnesses, to wait is the price of one owner. The leader sees just w
 But a majority of all the voters could stand in for them, since it includes a switch with any fence that has expired. That needs a rule for planned moves, which only the witnesses store. It has not been built.
 With two switches there is no such majority. And D102 of [the promises](../../tools/promises/README.md) says that no change takes effect until most witnesses have stored it, so that promise would have to change too.
 
+In seed 2082026514 a switch did not exit after SIGTERM, since one of two witnesses was gone. It exits once that one is forgotten.
+
 ## Tests
 - Expected to fail: `a_dead_instance_is_failed_over_though_four_switches_of_twelve_are_dead` in `crates/sim/tests/races/old_copies.rs`

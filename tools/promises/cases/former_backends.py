@@ -1,14 +1,20 @@
-"""A tier that follows a lost log must know the old one's backends, whose answers would otherwise leave by the NAT."""
+"""A tier must know its former backends, also after a lost log, since their answers would otherwise leave by the NAT."""
 
 import shutil
 from time import sleep
 
-from rig.hosts import passed
-from rig.packets import OUTSIDE, SERVER, UDP, udp
-from rig.tier import COORDINATORS, LOGS, SWITCHES, eventually
-from rig.verdicts import case, expect, note, require
+from rig.hosts import Seen, passed
+from rig.packets import OUTSIDE, PUBLIC, SERVER, UDP, udp
+from rig.tier import COORDINATORS, LOGS, SWITCHES, Tier, eventually
+from rig.verdicts import SLEEPS, case, expect, note, require
 
+from .log import lose_the_log
 from .medley import INSTANCES, add_tenant, tier
+
+SHORT = 'timeouts = { udp = "5s", icmp = "5s", dns_ntp = "5s", port_hold_down = "5s", inherited_ports = "5s" }'
+SERVICE, BACKEND = ("198.51.100.9", 443), ("10.0.0.2", 8443)
+CLIENTS = [(f"100.64.0.{n}", 2000) for n in range(1, 51)]
+TRANSLATED = "got the backend's answers from a pool address"
 
 
 @case("former-backend:restarts", "N21", 40, "overwritten-former-table", restores=1)
@@ -43,3 +49,52 @@ def former_backend(restores: int) -> None:
 
         require(eventually(lambda: leaves(("10.9.0.2", 8080))), "no other host's UDP leaves")
         expect(not any(leaves(backend) for _ in range(10)), "whether the former backend's answers stay inside")
+
+
+def serve_clients(t: Tier) -> None:
+    t.must("vip add {}:{}/udp {}:{} --tenant acme".format(*SERVICE, *BACKEND))
+    require(len(t.burst(OUTSIDE, (udp(client, SERVICE, 1) for client in CLIENTS))) == 50, "flows did not open")
+    require(len(answer_clients(t)) == 50, "the backend's answers do not pass")
+
+
+def answer_clients(t: Tier) -> list[Seen]:
+    return t.burst(11, (udp(BACKEND, client, 1) for client in CLIENTS))
+
+
+def expect_none_translated(seen: list[Seen]) -> None:
+    clients = {s.dst for s in passed(seen, OUTSIDE, UDP) if s.src[0] == PUBLIC}
+    expect(not clients, f"{len(clients)} of 50 clients {TRANSLATED}")
+
+
+@case("former-backend:no-survivor", "B6", 45, "answers-leave-by-nat", SLEEPS, fails=TRANSLATED)
+def no_survivor() -> None:
+    """A backend is newer than the backup, and the switches' disks are lost with the log. It goes on answering its clients."""
+    with Tier(SHORT) as t:
+        add_tenant(t, "acme", 11)
+        require(t.on_log("backup saved")[0] == 0, "no backup")
+        serve_clients(t)
+        nodes = [name for name in t.pids if name.startswith(("switch", "instance"))]
+        with t.meanwhile(lambda _: answer_clients(t), 0.5):
+            t.kill(*nodes)
+            for name in SWITCHES:
+                shutil.rmtree(t.dir / t.flag(name, "--state-dir"))
+            lose_the_log(t)
+            require(t.on_log("restore saved")[0] == 0, "no restore")
+            t.start(*nodes)
+            first = len(t.seen)
+            sleep(3)
+            t.must("confirm")
+            require(eventually(t.serving), "the restored tier does not serve")
+            sleep(20)
+        expect_none_translated(t.seen[first:])
+
+
+@case("former-backend:paused", "B6", 140, "paused-former-backend", SLEEPS, fails=TRANSLATED)
+def paused() -> None:
+    """A VIP is removed, and its backend sends to its old clients after a pause of 130 s."""
+    with Tier(SHORT) as t:
+        add_tenant(t, "acme", 11)
+        serve_clients(t)
+        t.must("vip remove {}:{}/udp".format(*SERVICE))
+        sleep(130)
+        expect_none_translated(answer_clients(t))

@@ -46,3 +46,31 @@ def forgotten() -> None:
         codes = [t.ferry(line)[0] for line in ("forget 1", "forget 2", "scale 3")]
         expect(codes == [0, 0, 0] and len(t.serving()) == 3, f"forget, forget and scale exit with {codes}", "D55 D102")
         expect(t.alive(flows) == 200, "whether every flow has gone on", "B1")
+
+
+@case("witnesses:all-rewound", "B4 D102", 35, "fenced-serves-again", fails="that had been failed over pass again")
+def all_rewound() -> None:
+    """An instance is failed over, and its successor dies. The log and every switch then start from older copies of their disks."""
+    with Tier(instances=1) as t:
+        t.signal("TERM", "instance-1")
+        require(eventually(lambda: not t.is_alive("instance-1")), "the spare does not leave")
+        flows = t.connect(range(1, 101))
+        sleep(2)
+        disks = [*map(t.disk, LOGS), *(t.dir / t.flag(name, "--state-dir") for name in SWITCHES)]
+        with frozen(t, *LOGS):
+            for disk in disks:
+                shutil.copytree(disk, f"{disk}.old")
+        sleep(2)
+        t.signal("STOP", "instance-0")
+        t.start("instance-1")
+        require(eventually(lambda: t.serving() == [1]), "there was no failover")
+        require(len(flows) == 100 and t.alive(flows) == 0, "the flows did not open, or are not dead")
+        t.kill(*LOGS, *COORDINATORS, *SWITCHES, "instance-1")
+        for disk in disks:
+            shutil.rmtree(disk)
+            shutil.move(f"{disk}.old", disk)
+        t.start(*LOGS, *COORDINATORS, *SWITCHES)
+        t.signal("CONT", "instance-0")
+        sleep(15)
+        revived = t.alive(flows)
+        expect(revived == 0, f"{revived} of 100 connections that had been failed over pass again")

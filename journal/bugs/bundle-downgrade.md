@@ -1,0 +1,21 @@
++++
+status = "open"
+severity = "low"
+breaks = ["B8"]
+harm = "lost packets"
+summary = "A next hop that is rolled back to edge bundles of version 1 loses about a second of packets."
+when = "A next hop that has read padded bundles is replaced by one that reads only version 1."
+effect = "It cannot read what it gets until it has answered a ping, which takes about a second."
+remedy = "Have it answer in version 1 for two seconds first."
+mechanism = "Next hops"
++++
+# bundle-downgrade: a next hop that goes back to bundles of version 1 loses a second of packets
+
+## How it showed
+It was [known when padded bundles were designed](../decisions/padded-bundles.md), and has not been run.
+
+## Cause
+A worker learns a next hop's version from its answers to pings, and goes on sending padded bundles until the next one.
+
+## Tests
+None has been written yet.

@@ -1,0 +1,21 @@
++++
+status = "open"
+severity = "low"
+breaks = []
+harm = "security"
+summary = "A flood at a VIP with no `max_flows` makes the autoscaler grow the tier to its `max`."
+when = "The autoscaler is on, and a VIP with no `max_flows` is flooded."
+effect = "The tier grows to its `max`. No connection is harmed."
+remedy = "Give each VIP a `max_flows`, and set `max` to what you would pay for."
+mechanism = "Sizing and the planner"
++++
+# flood-grows-tier: a flood makes the autoscaler grow the tier to its limit
+
+## How it showed
+It was a known cost of giving each VIP a default share of the tables, and has not been run by itself.
+
+## Cause
+The autoscaler grows the tier before a service meets its share, and cannot tell a flood's flows from a service's.
+
+## Tests
+None has been written yet.

@@ -1,0 +1,24 @@
++++
+status = "open"
+severity = "low"
+breaks = ["B6"]
+harm = "wrong answer"
+summary = "A removed backend that sends to an old UDP client after a pause of two minutes is translated as a new call."
+when = "A tenant's UDP backend or forward is removed. It sends to an old client after a pause of over two minutes and over `timeouts.udp`."
+effect = "The client gets the datagram from a pool address, and the backend gets no error."
+remedy = "Stop the service on a host that is no longer a backend."
+mechanism = "Address ranges that change hands"
++++
+# paused-former-backend: a removed backend's stream is taken for a call after a pause
+
+## How it showed
+An independent test at 2c715550 removed a forward, with `timeouts.udp` at 5 s. After 130 s the host sent to its old client, and the datagram left from a port of the pool, in two runs of two. After 10 s it was refused.
+
+## Cause
+A former backend's port [may call out](removed-forward-blocks-port.md), so only a note of each ended flow tells an answer from a call. That note lasts for `timeouts.udp`, or two minutes if that is longer.
+
+## A fix to try
+A longer note moves the line and does not remove it. To refuse the port for good would bring back the bug that the note mended. So this may be a limit, but that argument has not been checked.
+
+## Tests
+- Expected to fail: the case `former-backend:paused` in `tools/promises/cases/former_backends.py`
