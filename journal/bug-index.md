@@ -60,6 +60,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [full-disk-backup](bugs/full-disk-backup.md): a backup to a full disk leaves a broken file under its name, and a new backup's folder is not synced
 - [half-forgotten](bugs/half-forgotten.md): after a restore, `ferry forget` succeeds and leaves a dead switch listed
 - [large-restore](bugs/large-restore.md): a large backup took in no later address
+- [moved-coordinator](bugs/moved-coordinator.md): a coordinator at a new address led instances that it could not hear
 - [old-backups](bugs/old-backups.md): a backup of an earlier format cannot be restored, and the runbook's upgrade across formats ends every connection
 - [overwritten-former-table](bugs/overwritten-former-table.md): a switch that restarted twice forgot the lost tier's backends
 - [own-etcd-restore](bugs/own-etcd-restore.md): a restore's own record was too large for etcd, and no coordinator led
@@ -75,6 +76,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [restore-wipes-routes](bugs/restore-wipes-routes.md): a restore took every route from two tenants
 - [restored-backend-range](bugs/restored-backend-range.md): a restore gave a range of backends back to its former holder
 - [restored-forward](bugs/restored-forward.md): after a restore, connections to a tenant's own address reached its former holder
+- [restored-moved-switch](bugs/restored-moved-switch.md): a restore waited for a switch that was running
 - [restored-range](bugs/restored-range.md): a restore could give a range back to its former holder
 - [restored-removed-tenant](bugs/restored-removed-tenant.md): after a restore, a removed tenant's hosts passed as the default tenant's again
 - [restored-same-name](bugs/restored-same-name.md): a restore took a later tenant of the same name for the one in the backup
@@ -83,6 +85,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [second-restore](bugs/second-restore.md): a second restore gave a range back to a removed tenant
 - [slow-restore](bugs/slow-restore.md): `ferry restore` hangs in silence over an ordinary remote link
 - [split-vip](bugs/split-vip.md): a restore gave a VIP's UDP back to its former tenant
+- [survivor-half-change](bugs/survivor-half-change.md): a restore took half of a change
+- [survivor-unseen](bugs/survivor-unseen.md): a restore missed the survivors' change
 - [waiting-forward](bugs/waiting-forward.md): a restore opened a tenant's forward on an address that had gone to another tenant
 - [wrong-backup-first](bugs/wrong-backup-first.md): a mistaken restore spoiled the right one
 
@@ -118,7 +122,9 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [crashing-build](bugs/crashing-build.md): a roll went on although each new process crashed
 - [crowded-handshake](bugs/crowded-handshake.md) (**open**): a flood of connections keeps an operator out of the API
 - [down-deletes-keys](bugs/down-deletes-keys.md): `ferry down` deletes a real tier's keys from a folder that is no local tier's
+- [dry-run-passes](bugs/dry-run-passes.md): a dry run passed a change that the leader refused
 - [endless-catch-up](bugs/endless-catch-up.md): a node that misses some changes of a large configuration never catches up
+- [forgotten-still-failed](bugs/forgotten-still-failed.md): the status asked for an instance that had been forgotten
 - [green-page](bugs/green-page.md): the page and the status are green while the tier is in trouble
 - [hung-worker](bugs/hung-worker.md) (**open**): one hung worker keeps its instance from exiting, and stops a key rotation
 - [id-clash-with-no-leader](bugs/id-clash-with-no-leader.md) (**open**): two instances with one id displace each other while no coordinator leads
@@ -136,9 +142,11 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [roll-drained](bugs/roll-drained.md): a roll left all traffic on an instance that an operator had drained
 - [roll-fills](bugs/roll-fills.md): a roll filled an instance that an operator had drained
 - [roll-shrinks](bugs/roll-shrinks.md): a roll does not refill an instance that was once drained
+- [scale-hangs](bugs/scale-hangs.md): an operation never ended while the witnesses lacked the log
 - [search-blames-leader](bugs/search-blames-leader.md): `vip add` said that no leader answered when a slot could not be searched
 - [shared-user](bugs/shared-user.md): on the runbook's hosts, a switch can read the coordinator's and the log's keys
 - [slow-kill](bugs/slow-kill.md): with a slow log, `ferry flow kill` ended nothing
+- [unconfirmed-in-force](bugs/unconfirmed-in-force.md): a change was called in force while the nodes of a lost log ignored it
 
 ## Configuration
 
@@ -448,6 +456,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [heavy-slot-first](bugs/heavy-slot-first.md): a plan overloads a worker on the way to an even end
 - [hop-blocks-growth](bugs/hop-blocks-growth.md): a spare is not filled though its flows would use another next hop
 - [hopping-slots](bugs/hopping-slots.md): a switch became unready while the slots kept changing workers
+- [id-clash](bugs/id-clash.md): two processes shared an instance, or one left workers behind
 - [idle-cost](bugs/idle-cost.md): a worker that was 2% busy said 741%, and a drain was refused
 - [ignored-filled](bugs/ignored-filled.md): a next hop's outage hides that it ignores a spare
 - [ignored-heir](bugs/ignored-heir.md): a cut-off spare inherits before a healthy drained instance
@@ -488,6 +497,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lost-at-dead-switch](bugs/lost-at-dead-switch.md): flows whose packets went to a dead switch ended as soon as it was back
 - [lost-release](bugs/lost-release.md) (**open**): a released slot waits for the log if its destination cannot hear the source
 - [partition-remap](bugs/partition-remap.md): a worker gave up on a switch that stayed ready across a partition
+- [read-only-state-dir](bugs/read-only-state-dir.md): a switch did not start on a read-only disk
 - [replaced-recovery](bugs/replaced-recovery.md) (**open**): a switch recovers a life that the log has already replaced
 - [slow-router-remap](bugs/slow-router-remap.md) (**requirement**): behind a router that breaks its setting, a dead owner's flow can be remapped
 - [stale-join](bugs/stale-join.md): a switch that joins by a late table keeps packets for a worker that has left
@@ -574,6 +584,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [order-across-switches](bugs/order-across-switches.md) (**limit**): a flow's packets keep their order for each switch, and not across switches
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
 - [scattered-fragments](bugs/scattered-fragments.md): a leftover fragment could be joined to another tenant's datagram a second later
+- [runbook-firewall](bugs/runbook-firewall.md): the runbook's firewall gave a false status, and blocked backups
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
 - [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
 - [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
@@ -599,6 +610,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [late-renewal](bugs/late-renewal.md): with no leader and a dead rack, one switch's restart stops all traffic
 - [leased-unseen](bugs/leased-unseen.md): recovered switches stay unready though a leader has revived the owners
 - [log-backoff](bugs/log-backoff.md): after a partition, the log stays down for as long again
+- [log-member-status](bugs/log-member-status.md): a member's status hid why it waited
 - [log-metrics-port](bugs/log-metrics-port.md): a host with no keys makes a member of the log take any amount of memory
 - [looped-database](bugs/looped-database.md): one wrong bit hung the inspection of a disk
 - [move-after-power-cut](bugs/move-after-power-cut.md) (**open**): a member cannot be given a new address, as documented, after a power cut
@@ -613,6 +625,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [recovered-old-build](bugs/recovered-old-build.md): an upgrade is finalized over a switch that runs the old build
 - [refused-backup-writes](bugs/refused-backup-writes.md): a refused backup stopped compaction
 - [replaced-member-votes](bugs/replaced-member-votes.md): a replaced log member still voted
+- [restore-unconfirmed](bugs/restore-unconfirmed.md): one old disk could undo a restore that had succeeded
 - [rewound-hosts](bugs/rewound-hosts.md): switches that start from snapshots give a slot two owners
 - [rewound-log](bugs/rewound-log.md): a log whose disks were all put back gives a slot two owners
 - [slow-log-read](bugs/slow-log-read.md): a large log was never read over a slow link
@@ -633,6 +646,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## Other
 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
+- [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
@@ -641,5 +655,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
+- [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
 - [stopped-switch-routed](bugs/stopped-switch-routed.md) (**requirement**): flows end if the router keeps sending to a switch that has stopped
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join

@@ -29,8 +29,10 @@ Otherwise [the witnesses](../../docs/design/log.md#witnesses) keep the log from 
 ## What is not put back
 
 An independent test found two cases in which a running coordinator has the lost writes and puts nothing back, because it cannot show that the log is an earlier state of its own.
-A disk from before format 8 was finalized has no digest. And a coordinator knows no digest from before the last snapshot that it has read.
-It would take comparing the old log's batches, and keeping their hashes in the snapshot. Neither was tried, since no confirmed command depends on it.
+One was that a coordinator knew no digest from before the last snapshot that it had read. From format 10 on, a snapshot on an operator's etcd has the hashes of its last 4,096 batches, which take 37 KB.
+The other is a disk from before format 8 was finalized, which has no digest. Such a disk is from two upgrades ago.
+
+A log that goes back further than the hashes is left alone, since it may have gone another way and taken confirmed commands there. More hashes would crowd a snapshot out of etcd's default request size. No confirmed command depends on the repair.
 
 ## What nothing in etcd can show
 
@@ -60,3 +62,4 @@ In 15d87ea7 each coordinator kept the batches that it had seen. If it found the 
 - `a_lost_change_is_put_back_though_a_restarted_coordinator_already_leads` in `crates/protocol/tests/rules/repairs.rs`
 - `a_log_that_has_gone_another_way_is_neither_overwritten_nor_spliced` in `crates/protocol/tests/rules/repairs.rs`
 - `a_change_is_confirmed_only_once_no_single_old_disk_can_undo_it` in `crates/ferry/tests/log/stock.rs`
+- `a_coordinator_that_has_started_from_a_snapshot_puts_back_what_came_before_that` in `crates/protocol/tests/rules/repairs.rs`

@@ -44,5 +44,5 @@ A worker's path for an open flow has no new instruction.
 
 - Nothing that exists is folded or unfolded: [folded-for-good](../bugs/folded-for-good.md).
 - A tier that is founded anew over a lost one, with the same hash key, may fold a tenant that the old one did not. A lost UDP flow whose client was silent through the quarantine is then not known for an orphan, as with a new hash key.
-- `ferry config --dry-run` does not know the homes, so it passes a change that the leader then refuses for them.
+- `ferry config --dry-run` did not know the homes, so it passed a change that the leader then refused for them: [dry-run-passes](../bugs/dry-run-passes.md).
 - Hosts in the shared pool still [lose their pairing early](../bugs/unpaired-early.md), though [far less often](pairing.md).

@@ -88,6 +88,7 @@ pub fn list(items: &[impl ToString]) -> String {
 /// Whom a configuration waits for.
 pub fn awaited(awaited: &Awaited) -> String {
     match awaited.switches.is_empty() {
+        _ if awaited.foreign => "the nodes of a lost log or of another tier to stop serving".into(),
         true => format!("instances {}", list(&awaited.instances)),
         false => format!("switches {}", list(&awaited.switches)),
     }

@@ -28,6 +28,16 @@ const TABLE: &str = "table";
 /// The table of a switch that has left its tier or its history. Only a tier that takes over from that one has a use for it.
 const FORMER_TABLE: &str = "former-table";
 const RETRY: Duration = Duration::from_millis(250);
+const WITHOUT_IT: &str =
+    "no state directory: if most switches restart at once, they will wait for `ferry forget`";
+
+fn is_failure_of_the_disk(error: &io::Error) -> bool {
+    use nix::errno::Errno;
+    matches!(
+        error.raw_os_error().map(Errno::from_raw),
+        Some(Errno::EROFS | Errno::ENOSPC | Errno::EDQUOT | Errno::EIO)
+    )
+}
 
 /// A directory that this process alone writes to.
 pub(crate) struct StateDir {
@@ -40,16 +50,27 @@ impl StateDir {
     /// Opens the directory that was given, or else the user's usual one for this switch. None if that cannot be had.
     pub fn find(given: Option<&Path>, tier: &str, id: SwitchId, address: SocketAddr) -> Result<Option<Self>> {
         if let Some(path) = given {
-            let advice =
-                || format!("--state-dir: cannot use {}; give each switch one of its own", path.display());
-            return Self::open(path).with_context(advice).map(Some);
+            return Self::unless_the_disk_has_failed(path, Self::open(path));
         }
         // Tiers in separate network namespaces may have the same addresses.
         let name = format!("ferry/{tier}/switch-{id}-{address}");
         let usual =
             dirs::state_dir().context("this user has no home").and_then(|it| Self::open(&it.join(name)));
-        let advice = "no state directory: if most switches restart at once, they will wait for `ferry forget`. Give --state-dir";
-        Ok(usual.inspect_err(|error| warn!(%error, "{advice}")).ok())
+        Ok(usual.inspect_err(|error| warn!(%error, "{WITHOUT_IT}. Give --state-dir")).ok())
+    }
+
+    /// A switch carries traffic without its disk. Any other error is a mistake in its command line, which it does not start with.
+    fn unless_the_disk_has_failed(path: &Path, opened: Result<Self>) -> Result<Option<Self>> {
+        let path = path.display();
+        match opened {
+            Err(error) if error.downcast_ref().is_some_and(is_failure_of_the_disk) => {
+                warn!(%path, %error, "{WITHOUT_IT}. Mend the disk of --state-dir, and restart this switch");
+                Ok(None)
+            }
+            opened => opened
+                .with_context(|| format!("--state-dir: cannot use {path}; give each switch one of its own"))
+                .map(Some),
+        }
     }
 
     fn open(path: &Path) -> Result<Self> {
@@ -59,7 +80,7 @@ impl StateDir {
         if handle.try_lock().is_err() {
             bail!("another process has it");
         }
-        nix::unistd::access(path, nix::unistd::AccessFlags::W_OK)?;
+        nix::unistd::access(path, nix::unistd::AccessFlags::W_OK).map_err(io::Error::from)?;
         info!(path = %path.display(), "state directory");
         Ok(Self { path: path.into(), handle })
     }
@@ -196,6 +217,16 @@ mod tests {
 
     fn at(height: u64) -> PositionFile {
         PositionFile { identity: Default::default(), position: Position { height, digest: height } }
+    }
+
+    #[test]
+    fn a_switch_starts_without_a_disk_that_has_failed_but_not_without_one_that_it_may_not_use() {
+        use nix::errno::Errno::{EACCES, ENOSPC, EROFS};
+        let starts = [EROFS, ENOSPC, EACCES].map(|errno| {
+            StateDir::unless_the_disk_has_failed(Path::new("state"), Err(io::Error::from(errno).into()))
+                .is_ok()
+        });
+        assert_eq!(starts, [true, true, false]);
     }
 
     #[test]

@@ -76,6 +76,11 @@ pub enum Request {
         terms: ChangeTerms,
         key: Option<String>,
     },
+    /// Answers as `Configure` would now, and changes nothing.
+    CheckConfig {
+        config: Box<Config>,
+        terms: ChangeTerms,
+    },
     /// What each named tenant uses.
     Tenants,
     /// Adds, replaces or removes one tenant. Answers with the status.
@@ -171,6 +176,7 @@ impl Request {
             | Self::ForgetInstance { key, .. }
             | Self::Forget { key, .. } => key.as_deref(),
             Self::DryRun(_)
+            | Self::CheckConfig { .. }
             | Self::Operation(_)
             | Self::Upgrade
             | Self::Review
@@ -528,11 +534,15 @@ pub struct Awaited {
     /// These lack it too, and are not waited for: nobody has heard them for the router's hold time. Each gets it on its return.
     #[serde(default)]
     pub dead_switches: Vec<SwitchId>,
+    /// Nodes of a lost log or of another tier may be serving, and those take no change from this log. `switches` then has
+    /// the lost log's too, and the status's `obstacle` says what the tier waits for.
+    #[serde(default)]
+    pub foreign: bool,
 }
 
 impl Awaited {
     pub fn is_empty(&self) -> bool {
-        self.switches.is_empty() && self.instances.is_empty()
+        self.switches.is_empty() && self.instances.is_empty() && !self.foreign
     }
 }
 

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::config::PublicAddress;
-use crate::table::Change;
-use crate::tenant::Changes;
+use crate::table::{Change, RoutingTable};
+use crate::tenant::{Changes, Tenant};
 use crate::validate::MAX_PUBLIC_ADDRESSES;
 use crate::{Config, Identity};
 
@@ -35,7 +35,7 @@ pub struct Confirmation {
 pub enum Take {
     /// The one in the log: the backup's, with any changes that were made after the restore.
     Backup,
-    /// That of the newest node which has outlived the lost log.
+    /// That of the newest node which has outlived the lost log, with any change that was still waiting for a switch.
     Survivor,
 }
 
@@ -64,6 +64,12 @@ pub struct Review {
     pub is_listening: bool,
     /// None unless the tier waits, and a node of the lost log has been heard.
     pub survivor: Option<Survivor>,
+    /// A survivor whose configuration has yet to arrive. Until it has, only the backup's can be taken.
+    #[serde(default)]
+    pub sending: Option<String>,
+    /// What else the operator will have to do before the tier serves, one sentence for each thing.
+    #[serde(default)]
+    pub further_steps: Vec<String>,
 }
 
 /// What the tier asks its operator. It asks one thing at a time.
@@ -117,5 +123,28 @@ impl Config {
         let added = others.iter().filter(|it| !known.contains(&it.address));
         let room = MAX_PUBLIC_ADDRESSES.saturating_sub(self.public.len());
         self.public.extend(added.take(room).map(|it| PublicAddress { retired: true, ..*it }));
+    }
+}
+
+impl RoutingTable {
+    /// The configuration that an operator last asked for.
+    pub fn wanted_config(&self) -> Config {
+        match &self.second_step {
+            Some(step) => step.applied_to(&self.config),
+            None => self.config_without_announcements(),
+        }
+    }
+
+    /// Before format 10 a table lacks the second step, and this is as near as it can tell. Hosts keep the next hops that they
+    /// have, and those whose route is gone get the one that was announced for them.
+    fn config_without_announcements(&self) -> Config {
+        let mut config = self.config.clone();
+        let routed = BTreeSet::from_iter(config.edge.routes.iter().map(|it| (it.side, it.prefix.trunc())));
+        let lacking = self.announced.iter().filter(|it| !routed.contains(&(it.side, it.prefix.trunc())));
+        config.edge.routes.extend(lacking.cloned());
+        let waiting = self.config.tenants.iter().filter(|it| !it.tenant.announced.is_empty());
+        let as_it_was = |it: &Tenant| Some(Tenant { announced: Vec::new(), ..it.clone() });
+        config.change_tenants(&waiting.map(|it| (it.name.clone(), as_it_was(&it.tenant))).collect());
+        config
     }
 }

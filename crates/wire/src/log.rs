@@ -384,6 +384,10 @@ pub struct Head {
     /// The leader misses most instances. A follower that hears them and the switches takes over. Since format 8.
     #[serde(default, skip_serializing_if = "crate::format::is_default")]
     pub misses_instances: bool,
+    /// The leader has never heard some instance, which may have another address for it. A follower that hears them all takes
+    /// over. Since format 10.
+    #[serde(default, skip_serializing_if = "crate::format::is_default")]
+    pub never_heard_one: bool,
     /// The Raft term of the store in which the leader knew the log to be no old copy. A store that restarts begins
     /// another. Since format 9.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -397,6 +401,18 @@ pub struct Head {
     pub drain_clock_us: Option<u64>,
     /// The active [format](crate::format), once there is a tier. A build that does not speak it reads no further.
     pub format: Option<u8>,
+}
+
+/// How many of the instances a coordinator hears. A leader says so in the [`Head`].
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Heard {
+    #[default]
+    All,
+    Most,
+    /// Most, and one of the others it has never heard at all. That one may have been started with another address for it.
+    NeverAll,
+    /// It misses most of them, or several that are most of those which serve.
+    Few,
 }
 
 /// The state that the batches up to `index` lead to. It stands in for them.

@@ -260,7 +260,9 @@ impl Found {
                 add(
                     self,
                     "instance",
-                    format!("instance {instance} has failed, and has not come back; start it"),
+                    format!(
+                        "instance {instance} has failed, and has not come back; `ferry forget --instance {instance}` if it is gone for good, or else start it"
+                    ),
                 );
             }
         }

@@ -294,5 +294,6 @@ def confirm() -> None:
         t.start(*nodes)
         sleep(8)
         expect(opens(7) == opens(8) == 0, "with no survivor, nobody passes before the confirmation")
-        t.must("tenant remove guest")
+        code, said = t.ferry("tenant remove guest")
+        expect(code == 1 and "the log has the change" in said, f"before the confirmation: {code} {said}")
         serves_only(7, "")

@@ -149,6 +149,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
         if !applies && !is_forced {
             config.check_harmless(&old, most_flows).map_err(Error::Rejected)?;
         }
+        // A removal is a request of its own, to which the rules for a whole configuration do not apply.
+        if !applies
+            && args.edit.as_ref().and_then(Edit::removed).is_none()
+            && !client.check_config(&config)?
+        {
+            print::warnings(vec!["the leader runs an older build, and may yet refuse this change".into()]);
+        }
         print::warnings(config.harms(&old, most_flows));
     }
     if applies {
@@ -176,6 +183,11 @@ pub fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {
             print::warnings(awaited.dead_switches.iter().map(note).collect());
             return Ok(());
         }
+        ensure!(
+            !(awaited.foreign && client.review()?.is_awaited),
+            "the log has the change, which is not in force until you have run `ferry confirm`; \
+             any nodes of the lost log go on serving by their old configuration"
+        );
         let whom = print::awaited(&awaited);
         ensure!(
             Instant::now() < deadline,

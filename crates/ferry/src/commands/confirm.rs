@@ -2,12 +2,18 @@
 
 use std::io::{self, Write};
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use ferry_node::api::Error;
 use ferry_wire::confirmation::{Confirmation, FormerBackend, Question, Review, Take};
 
 use crate::print::Format;
 use crate::target::Target;
+
+/// A table of 10 MB takes this long at 3 Mbit/s.
+const WAIT_FOR_A_SURVIVOR: Duration = Duration::from_secs(30);
+const POLL_EVERY: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -38,7 +44,15 @@ fn former_backend(text: &str) -> Result<FormerBackend, &'static str> {
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let client = args.target.client()?;
-    let review = client.review()?;
+    let mut review = client.review()?;
+    if let Some(node) = review.sending.as_ref().filter(|_| !args.backup) {
+        eprintln!("Waiting for the configuration of {node}, which has outlived the lost log.");
+        let deadline = Instant::now() + WAIT_FOR_A_SURVIVOR;
+        while review.sending.is_some() && Instant::now() < deadline {
+            std::thread::sleep(POLL_EVERY);
+            review = client.review()?;
+        }
+    }
     if args.dry_run {
         return args.format.print(&review, |out, review| {
             print_question(out, review)?;
@@ -50,8 +64,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
     // An option shows that the operator has a configuration in mind, and the leader then refuses.
     let is_plain = take.is_none() && args.former_backend.is_empty();
     let unheard = if is_plain { review.unheard.clone() } else { Vec::new() };
-    let status =
-        client.confirm(Confirmation { take, former_backends: args.former_backend, unheard, author: None })?;
+    let status = client
+        .confirm(Confirmation { take, former_backends: args.former_backend, unheard, author: None })
+        .inspect_err(|error| {
+            if matches!(error, Error::Unreachable(_)) && review.question == Some(Question::Restarted) {
+                eprintln!("It is answered once most witnesses have stored it. {LOOK}");
+            }
+        })?;
     args.format.print(&status, |out, _| match review.question {
         None => writeln!(out, "{DOES_NOT_WAIT}"),
         Some(Question::Restarted) => {
@@ -82,6 +101,15 @@ fn print_question(out: &mut dyn Write, review: &Review) -> io::Result<()> {
              To confirm is to say that those have stopped, or that no disk was put back to an old copy.",
             review.unheard.join(", ")
         )?,
+    }
+    if let Some(node) = &review.sending {
+        writeln!(
+            out,
+            "The configuration of {node} has yet to arrive, and may have changes that are not shown here."
+        )?;
+    }
+    for step in &review.further_steps {
+        writeln!(out, "A confirmation will not be enough: {step}.")?;
     }
     let Some(survivor) = &review.survivor else { return Ok(()) };
     let node = &survivor.node;

@@ -117,6 +117,7 @@ fn state(instance: &InstanceStatus, autoscales: bool) -> &'static str {
         InstanceStatus { stalled_at, .. } if !stalled_at.is_empty() => "stalled",
         InstanceStatus { nat_log_stalled: true, .. } => "NAT log stalled",
         InstanceStatus { leaving: true, .. } => "leaving",
+        InstanceStatus { ready: false, .. } => "joining",
         InstanceStatus { cordoned: true, .. } if autoscales => "cordoned",
         InstanceStatus { slots: 0, .. } => "spare",
         _ => "serving",

@@ -408,6 +408,20 @@ async fn a_change_is_confirmed_only_once_no_single_old_disk_can_undo_it() {
     assert!(trio.ask("config").await.contains("mtu = 1444"), "the confirmed change is gone");
 }
 
+#[tokio::test]
+async fn a_restore_that_one_old_disk_could_undo_is_unconfirmed() {
+    let mut trio = Trio::found().await;
+    trio.run(&[(0, "a"), (2, "c")]).await;
+    let on_the_log = |command: &str| {
+        let line = format!("{command} --log {}:12400 --keys east", trio.cluster.host);
+        trio.cluster.command(FERRY, &line).output().unwrap()
+    };
+    assert!(on_the_log("backup saved").status.success());
+    let output = on_the_log("restore saved --log-prefix /another/");
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(3) && said.contains("did not answer: m1"), "{said}");
+}
+
 /// Each change of 1,000 tenants fits etcd's default limit. Four of them do not, and make a snapshot due that does not either.
 #[tokio::test]
 async fn a_change_over_the_request_limit_is_refused_and_a_snapshot_over_it_stops_nothing() {

@@ -1,13 +1,16 @@
 //! When the log fails, the cause is named, and a full one recovers by itself.
 
+use std::io::Write;
+use std::net::TcpStream;
 use std::process::Command;
 
 use ferry_node::keys::{Keys, Role};
+use ferry_node::local::{Disk, Process};
 use ferry_node::log::Store;
 use ferry_node::log::rpc::{Alarm, Connection, Op, Txn};
 use ferry_wire::log::{Reply, Request};
 
-use crate::members::{FERRY, Members, eventually};
+use crate::members::{ALL, FERRY, Members, eventually};
 
 const ACTIVATE: i32 = 1;
 
@@ -46,4 +49,24 @@ fn a_member_whose_certificate_lacks_its_address_says_so() {
     let output = Command::new("timeout").args(arguments).current_dir(&dir).output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
     assert!(output.status.code() == Some(2) && said.contains("is not for 127.0.0.111"), "{said}");
+}
+
+/// Its unit's status has the same words.
+#[tokio::test]
+async fn a_member_that_waits_to_vote_says_for_whom() {
+    let members = Members::start();
+    for member in ALL {
+        members.read_from(member).await;
+    }
+    members.kill(&[0, 1]);
+    members.restart(0, Disk::Kept);
+    let readiness = || {
+        let mut stream = TcpStream::connect(members.tier.layout().metrics(Process::Log(0))).ok()?;
+        stream.write_all(b"GET /readyz HTTP/1.0\r\n\r\n").ok()?;
+        std::io::read_to_string(stream).ok()
+    };
+    let names_it = |said: &String| {
+        said.split("; ").any(|it| it.starts_with("member 1") && it.contains("does not answer"))
+    };
+    eventually("the reason", async || readiness().filter(names_it)).await;
 }

@@ -24,6 +24,10 @@ impl Slot {
         self.removals_applied < policy.removals.latest
     }
 
+    pub fn removals_applied(&self) -> ferry_wire::table::Version {
+        self.removals_applied
+    }
+
     /// Takes one step of the sweep for removed flows, which takes some tens of microseconds at most.
     pub fn apply_removals(&mut self, cx: &mut Context) {
         let (latest, now_ns) = (cx.policy.removals.latest, self.clock.read_ns(cx.now));

@@ -20,7 +20,7 @@ fn shown_by(request: &Request, known: &[(Token, String)]) -> Option<Token> {
 
 /// A change needs the operator's token. So does reading the configuration, as it holds the hash key.
 fn open_to_viewers(request: &Request) -> bool {
-    only_looks(request) && request.uri().path() != "/v1/config"
+    only_looks(request) && !matches!(request.uri().path(), "/v1/config" | "/v1/config/check")
 }
 
 /// Whether the request changes nothing.
@@ -28,7 +28,7 @@ pub fn only_looks(request: &Request) -> bool {
     request.method() == Method::GET
         || matches!(
             request.uri().path(),
-            "/v1/plans" | "/v1/flows" | "/v1/flows/list" | "/v1/audit" | "/v1/trace"
+            "/v1/plans" | "/v1/config/check" | "/v1/flows" | "/v1/flows/list" | "/v1/audit" | "/v1/trace"
         )
 }
 

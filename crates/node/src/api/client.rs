@@ -29,12 +29,11 @@ use super::tenants::TenantChange;
 use super::upgrade::Finalization;
 use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
 use crate::keys::{NodeKeys, Token};
+use crate::log::replication::UNCONFIRMED_AFTER;
 
 /// How long one coordinator has to answer. One that is frozen still accepts connections.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
-/// A member of etcd that lags for longer is taken to be down.
-const UNCONFIRMED_AFTER: Duration = Duration::from_secs(3);
 const POLL_EVERY: Duration = Duration::from_millis(20);
 const NO_BODY: Option<&()> = None;
 
@@ -276,6 +275,15 @@ impl Client {
         let (expect, config) = (Some(expect.into()), config.into());
         let change = Reconfiguration { expect, config, force: self.force, author: author() };
         self.call(Method::PUT, "/v1/config", Some(&change)).and_then(resolve)
+    }
+
+    /// Fails as [`Self::configure`] would now, and changes nothing. It is false if the leader's build cannot tell.
+    pub fn check_config(&self, config: &Config) -> Result<bool, Error> {
+        let change = Reconfiguration { expect: None, config: config.into(), force: self.force, author: None };
+        match self.call::<ConfigFile>(Method::POST, "/v1/config/check", Some(&change)) {
+            Err(Error::Rejected(why)) if why.starts_with(super::NO_SUCH_PATH) => Ok(false),
+            answer => answer.map(|_| true),
+        }
     }
 
     /// Reads the configuration, and replaces it with what `edit` makes of it. If somebody else changes it meanwhile, this

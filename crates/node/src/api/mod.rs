@@ -47,6 +47,7 @@ pub use self::server::Server;
 pub use self::traffic::Trace;
 
 const IDEMPOTENCY_KEY: &str = "idempotency-key";
+const NO_SUCH_PATH: &str = "no such path; see /openapi.json";
 /// How long a coordinator looks for a leader before it says that there is none.
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 

@@ -6,7 +6,8 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use ferry_wire::api::{ChangeTerms, Goal, History, Operation, OperationId, Plan, Request, Response, Status};
-use ferry_wire::{ConfigFile, SwitchId};
+use ferry_wire::config::TakenPorts;
+use ferry_wire::{Config, ConfigFile, SwitchId};
 use serde::Deserialize;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
@@ -27,6 +28,7 @@ pub fn router(asker: Asker) -> Router {
         .route("/v1/status", get(status))
         .route("/v1/history", get(history))
         .route("/v1/config", get(config).put(configure))
+        .route("/v1/config/check", post(check_config))
         .route("/v1/switches/{id}/forget", post(forget))
         .route("/v1/instances/{id}/forget", post(forget_instance))
         .merge(super::confirmation::router())
@@ -153,7 +155,30 @@ async fn configure(
     headers: HeaderMap,
     change: Body<Reconfiguration>,
 ) -> Result<(StatusCode, Json<ConfigFile>), Failure> {
-    let (key, Json(Reconfiguration { expect, mut config, force, author })) = (key(&headers)?, change?);
+    let (key, Json(change)) = (key(&headers)?, change?);
+    let (config, mut terms, ports) = resolve(&asker, change).await?;
+    terms.harms.extend(port_search::harm(&asker, ports, &key).await?);
+    let logged = ask!(asker, Request::Configure { config, terms, key } => Config)?;
+    let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
+    Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*logged))))
+}
+
+/// Say whether the leader would take this configuration now, and change nothing. It does not search for flows on the ports that VIPs would take.
+#[utoipa::path(
+    post, path = "/v1/config/check", request_body = Reconfiguration,
+    responses((status = 200, body = Object, description = "It would")),
+)]
+async fn check_config(asker: Asker, change: Body<Reconfiguration>) -> Answer<ConfigFile> {
+    let (config, terms, _) = resolve(&asker, change?.0).await?;
+    ask!(asker, Request::CheckConfig { config, terms } => Config)
+        .map(|config| Json(ConfigFile::from(&*config)))
+}
+
+/// The whole configuration that is asked for, on what terms, and the ports that must be searched for flows.
+async fn resolve(
+    asker: &Asker,
+    Reconfiguration { expect, mut config, force, author }: Reconfiguration,
+) -> Result<(Box<Config>, ChangeTerms, Vec<TakenPorts>), Failure> {
     let running = ask!(asker, Request::Config => Config)?;
     // Whether it can follow the running one is for the leader to say, since this may be a second try.
     config.slots.get_or_insert(running.slots);
@@ -162,11 +187,7 @@ async fn configure(
     let config = Box::new(config.resolve(running.hash_key)?);
     let is_stale = || revision.as_ref().is_some_and(|read| *read != running.revision());
     let ports = if force || is_stale() { Vec::new() } else { config.ports_taken_since(&running) };
-    let harms = Vec::from_iter(port_search::harm(&asker, ports, &key).await?);
-    let terms = ChangeTerms { revision, force, author: author.map(printable), harms };
-    let logged = ask!(asker, Request::Configure { config, terms, key } => Config)?;
-    let in_force = ask!(asker, Request::Status => Status)?.awaited.is_empty();
-    Ok((if in_force { StatusCode::OK } else { StatusCode::ACCEPTED }, Json(ConfigFile::from(&*logged))))
+    Ok((config, ChangeTerms { revision, force, author: author.map(printable), harms: Vec::new() }, ports))
 }
 
 /// Take a switch out of the table. It must not be running anywhere, even out of the coordinators' reach.
@@ -197,7 +218,7 @@ async fn forget_instance(
 #[derive(OpenApi)]
 #[openapi(
     info(title = "Ferry", description = "Any coordinator answers. A viewer's token can use all that changes nothing, but cannot read the configuration."),
-    paths(init, begin, operation, plan, cancel, status, history, config, configure, forget, forget_instance),
+    paths(init, begin, operation, plan, cancel, status, history, config, configure, check_config, forget, forget_instance),
     components(schemas(Problem)),
     security(("token" = [])),
 )]

@@ -67,9 +67,7 @@ impl Server {
             .route_layer(from_fn_with_state(keys.clone(), auth::check))
             .route("/openapi.json", get(async || Json(routes::document())))
             .merge(page::router())
-            .fallback(|request| {
-                Failure::refuse(request, StatusCode::NOT_FOUND, "no such path; see /openapi.json")
-            })
+            .fallback(|request| Failure::refuse(request, StatusCode::NOT_FOUND, super::NO_SUCH_PATH))
             .method_not_allowed_fallback(|request| {
                 Failure::refuse(
                     request,

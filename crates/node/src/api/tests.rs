@@ -189,6 +189,7 @@ fn every_documented_endpoint_needs_a_token_and_every_change_the_operators() {
             "PATCH /v1/vips/{vip}",
             "PATCH /v1/vips/{vip}/backends/{backend}",
             "POST /v1/cancel",
+            "POST /v1/config/check",
             "POST /v1/confirm",
             "POST /v1/flows/kill",
             "POST /v1/init",

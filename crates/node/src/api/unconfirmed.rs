@@ -22,11 +22,8 @@ pub async fn check(request: Request, next: Next) -> Result<Response, Failure> {
     if let Some(log) = log.filter(|_| response.status().is_success())
         && let Err(why) = replication::confirm(&log).await
     {
-        let error = format!(
-            "unconfirmed: the change is logged and takes effect, but one member's old disk could still undo it, \
-             because {why:#}. Bring each back, or remove it with `etcdctl member remove`, and then run `ferry confirm`"
-        );
-        return Err(Failure::new(STATUS, error));
+        let next = "run `ferry confirm`. That also answers any question that `ferry confirm --dry-run` shows, so look first";
+        return Err(Failure::new(STATUS, replication::unconfirmed("change", &why, next)));
     }
     Ok(response)
 }

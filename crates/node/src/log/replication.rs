@@ -19,7 +19,9 @@ use super::{Access, Address, schema};
 
 /// It must end before a client, or a coordinator that relays for one, gives up on the leader.
 const TIMEOUT: Duration = Duration::from_secs(1);
-const RETRY_AFTER: Duration = Duration::from_millis(50);
+pub(super) const RETRY_AFTER: Duration = Duration::from_millis(50);
+/// A member that lags for longer is taken to be down.
+pub const UNCONFIRMED_AFTER: Duration = Duration::from_secs(3);
 
 enum Answer {
     /// The member with this id has the log.
@@ -74,6 +76,14 @@ pub async fn confirm(access: &Access) -> Result<()> {
         names if names.is_empty() => bail!("only {} of etcd's members answered", holders.len()),
         names => bail!("these members of etcd did not answer: {names}"),
     }
+}
+
+/// What an operator is told when [`confirm`] has failed.
+pub fn unconfirmed(what: &str, why: &anyhow::Error, next_step: &str) -> String {
+    format!(
+        "unconfirmed: the {what} is logged and takes effect, but one member's old disk could still undo it, \
+         because {why:#}. Bring each back, or remove it with `etcdctl member remove`, and then {next_step}"
+    )
 }
 
 /// How many of so many members must have a write, so that every quorum includes two of them.

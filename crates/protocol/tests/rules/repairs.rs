@@ -137,3 +137,17 @@ fn a_log_that_has_gone_another_way_is_neither_overwritten_nor_spliced() {
         assert_eq!([0, 1, 2].map(|id| bench.changes(id) == logged), [true; 3], "after {later_changes}");
     }
 }
+
+#[test]
+fn a_coordinator_that_has_started_from_a_snapshot_puts_back_what_came_before_that() {
+    let mut bench = Bench::new();
+    let old_disk = bench.store.clone();
+    for mtu in (1401..=1402).cycle().take(1100) {
+        bench.set_mtu(0, mtu);
+    }
+    assert!(bench.store.snapshot.is_some());
+    bench.run(&[0, 1], 200);
+    let last_index = std::mem::replace(&mut bench.store, old_disk).head.index;
+    bench.run(&[1], 400);
+    assert_eq!(bench.store.head.index, last_index, "nothing was put back");
+}

@@ -4,15 +4,17 @@ use std::net::{IpAddr, SocketAddrV4};
 
 use ferry_protocol::{Coordinator, Machine};
 use ferry_wire::api::{self, Awaited, Goal, Response};
-use ferry_wire::config::{Backend, Vip};
+use ferry_wire::config::{Backend, BackendState, Vip};
 use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
-use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::removal::Removal;
+use ferry_wire::table::{Change, RoutingTable, Version};
 use ferry_wire::tenant::{Tenant, TenantEdit, TenantRoute};
-use ferry_wire::{Config, ConfigFile, CoordinatorId, NodeId, SwitchId, WorkerId, encode};
+use ferry_wire::{Config, ConfigFile, CoordinatorId, NodeId, Side, SwitchId, WorkerId, encode};
 
 use crate::gateways::with_gateways;
 use crate::tier::*;
+use crate::workers::Workers;
 
 /// Half of that in `ferry_node::streams::frame`, whose other half is for the members and slots of a large tier.
 const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -381,4 +383,94 @@ fn a_route_that_loses_hosts_and_migrates_at_once_ends_no_flows_unannounced() {
     let wanted = with_gateways(&[("10.0.0.0/16", 3, 1), ("10.0.7.0/24", 2, 2)], "");
     let refusal = wanted.check_harmless(tier.cluster.config(), 0).unwrap_err();
     assert!(refusal.contains("the flows of 10.0.0.0/16 on the side tenants would end"), "{refusal}");
+}
+
+#[test]
+fn a_change_is_not_in_force_while_a_fenced_worker_that_lacks_it_may_have_a_lease() {
+    let mut tier = Tier::new("");
+    tier.log(Record::Fenced { owner: tier.owner(A) });
+    let mut bench = Bench::new(tier);
+    bench.configure(config("timeouts.udp = '5m'"));
+    bench.spread_to(&SWITCHES, &[B, C]);
+    assert_eq!(bench.awaited().instances, [A.instance()]);
+}
+
+#[test]
+fn a_check_of_a_configuration_has_the_leaders_verdict_and_changes_nothing() {
+    let mut bench = Bench::new(Tier::new(""));
+    let mut check = |lines| {
+        bench.ask(api::Request::CheckConfig {
+            config: config(lines).into(),
+            terms: api::ChangeTerms::forced(),
+        })
+    };
+    assert!(matches!(check("edge.tenants_vni = 71"), Response::Config(_)));
+    assert_eq!(bench.version(), bench.tier.cluster.table.version);
+    // Only the leader knows that the nodes lack this, and may not have a third VNI.
+    bench.configure(config("edge.tenants_vni = 71"));
+    let third = config("edge.tenants_vni = 72");
+    let answer = bench
+        .ask(api::Request::CheckConfig { config: third.clone().into(), terms: api::ChangeTerms::forced() });
+    assert!(matches!(answer, Response::Rejected(_)) && answer == bench.propose(third), "{answer:?}");
+}
+
+#[test]
+fn an_instance_that_is_forgotten_is_no_longer_said_to_have_failed() {
+    for worker in [A, C] {
+        let mut tier = Tier::new("");
+        tier.log(Record::Fenced { owner: tier.owner(worker) });
+        let mut bench = Bench::new(tier);
+        let requests =
+            [api::Request::Status, api::Request::ForgetInstance { instance: worker.instance(), key: None }];
+        let is_said = requests.map(|request| {
+            let Response::Status(status) = bench.ask(request) else { panic!("there is no status") };
+            status.problems.iter().any(|it| it.message.contains("has not come back"))
+        });
+        assert_eq!(is_said, [true, false]);
+    }
+}
+
+#[test]
+fn a_cancelled_operation_ends_though_its_move_cannot_be_closed() {
+    let mut tier = Tier::new("");
+    tier.log(Record::Began { goal: Goal::Scale(2), instances: 2, key: None });
+    let of = tier.a_move(2);
+    [Record::Planned(of.clone()), Record::Granted { epoch: of.epoch }, Record::Cancelled]
+        .into_iter()
+        .for_each(|record| tier.log(record));
+    let mut bench = Bench::new(tier);
+    let until = bench.tier.now + ms(31_000);
+    while bench.tier.now < until {
+        bench.commit();
+    }
+    let cluster = bench.coordinator.cluster().unwrap();
+    assert!(cluster.running().is_none() && !cluster.moves.is_empty());
+}
+
+/// A has the table, but it sweeps its slots only while it has a lease.
+#[test]
+fn the_table_forgets_no_removal_for_which_a_slot_has_yet_to_be_swept() {
+    let mut workers = Workers::unleased("");
+    let removal = Removal::Hosts { side: Side::Tenants, prefix: "10.0.0.0/24".parse().unwrap() };
+    workers.tier.cluster.table.apply(&Change::Removed(vec![removal; 4096]));
+    workers.send_table(A);
+    let gone = Backend { state: BackendState::Gone, ..Backend::new(([172, 16, 0, 2], 80).into(), 1) };
+    let one_more = Config { vips: vec![Vip::new(([198, 51, 100, 1], 80).into(), vec![gone])], ..config("") };
+    let is_taken = [false, true].map(|is_renewed| {
+        let mut report = None;
+        for _ in 0..100 {
+            workers.tier.now = workers.tier.now + ms(100);
+            let out = if is_renewed { workers.renew(A) } else { workers.poll(A) };
+            for (.., message) in out.messages {
+                if let Message::Report(_, Report::Member(_, news @ News::Worker { .. })) = message {
+                    report = Some(news);
+                }
+            }
+        }
+        let mut bench = Bench::new(Tier { cluster: workers.tier.cluster.clone(), now: workers.tier.now });
+        bench.spread_to(&SWITCHES, &[B, C]);
+        bench.hear(NodeId::Worker(A), report.unwrap());
+        matches!(bench.propose(one_more.clone()), Response::Config(_))
+    });
+    assert_eq!(is_taken, [false, true]);
 }

@@ -148,3 +148,17 @@ fn a_new_tier_serves_nothing_until_its_operator_has_named_the_former_backends() 
     assert!(script.world.cluster().table.steered_ports().any(|(port, ..)| port.1 == address));
     script.end();
 }
+
+#[test]
+fn no_change_is_in_force_while_the_nodes_of_the_lost_log_may_serve() {
+    for is_heard in [true, false] {
+        let (mut script, backup) = backed_up();
+        let old_nodes = if is_heard { Vec::new() } else { all_but(&script, &[]) };
+        script.now(&old_nodes, cut(&COORDINATORS), s(8)).lose_the_log().restore(&backup).wait(s(3));
+        let awaited = script.route_a_range::<2>().leaders_view().awaited;
+        assert!(awaited.foreign && !awaited.is_empty() && script.servers(0) == [A]);
+        script.wait(s(5)).confirm(Some(Take::Backup));
+        assert!(script.takes_over(s(4)).leaders_view().awaited.is_empty());
+        script.end();
+    }
+}

@@ -521,3 +521,17 @@ fn keeps_a_backends_port_after_foundings(foundings: usize) {
     assert!(script.world.cluster().table.steered_ports().any(|(port, ..)| port.1.port() == 5060));
     script.end();
 }
+
+/// As if A had been started with an old address for the coordinator that has just come to lead.
+#[test]
+fn a_leader_that_has_never_heard_an_instance_gives_way_to_a_coordinator_that_hears_them_all() {
+    let mut script = Script::new();
+    let (moved, others) = (COORDINATORS[1], [COORDINATORS[0], COORDINATORS[2]]);
+    script.now(&[moved], Harm::Crash, ms(100)).now(&[A], cut(&[moved]), FOR_GOOD).wait(s(2));
+    assert_eq!(script.now(&others, Harm::Crash, s(3)).wait(s(3)).counter(moved, "leading"), 1);
+    assert_eq!(script.wait(s(5)).counter(moved, "leading"), 0);
+    let status = script.leaders_view();
+    assert!(status.instances.iter().all(|it| it.reachable));
+    assert_eq!(script.wait(s(10)).leaders_view().term, status.term);
+    script.end_with_no_lapse();
+}

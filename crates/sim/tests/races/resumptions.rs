@@ -5,9 +5,10 @@ use std::time::Duration;
 use ferry_sim::fault::{Harm, Site};
 use ferry_sim::{Setup, ms};
 use ferry_wire::SwitchId;
-use ferry_wire::api::{Request, Response};
+use ferry_wire::api::{Goal, Outcome, Request, Response};
 use ferry_wire::confirmation::{Confirmation, Question, Review};
 
+use super::histories::refusal;
 use super::old_copies::{all_but, copy_all, owners};
 use crate::script::*;
 
@@ -229,4 +230,46 @@ fn a_leader_keeps_its_office_through_a_roll_call_that_holds_up_a_fence() {
     assert_eq!(script.world.cluster().fenced.len(), 1, "{}", script.world.transcript);
     script.now(&CONTROL_PLANE, Harm::Crash, s(2)).wait(s(8));
     assert!(script.has_resumed() && script.servers(0).len() == 1, "{}", script.world.transcript);
+}
+
+/// Every host but C's has just returned from a power cut.
+fn waiting_for_a_spare() -> Script {
+    let mut script = idle_tier();
+    let all = [&log_and_switches()[..], &[A, B, C]].concat();
+    script.now(&[C], Harm::Crash, FOR_GOOD).now(&all, Harm::Crash, s(5)).wait(ms(6500));
+    script
+}
+
+/// It is given while the leader still waits out the leases of the switches' last processes.
+#[test]
+fn a_confirmation_that_has_been_answered_outlasts_its_leader() {
+    let mut script = waiting_for_a_spare();
+    let confirmation = Confirmation { unheard: script.review_of_the_restart().unheard, ..Default::default() };
+    assert_eq!(confirmation.unheard, ["instance 2"]);
+    let token = script.world.request(script.world.leader(), Request::Confirm { confirmation, key: None });
+    let deadline = script.world.now + s(3);
+    while !script.world.responses.contains_key(&token) && script.world.now < deadline {
+        script.wait(ms(1));
+    }
+    assert!(matches!(script.world.responses[&token], Response::Status(_)));
+    assert_eq!(script.restart(&COORDINATORS).wait(s(10)).awaited_after_a_restart(), None);
+    assert_eq!(script.servers(0).len(), 1);
+}
+
+#[test]
+fn nodes_that_wait_to_join_are_not_called_dead_and_cannot_be_forgotten() {
+    let mut script = waiting_for_a_spare();
+    let status = script.wait(s(5)).leaders_view();
+    assert!(status.switches.iter().all(|it| it.reachable));
+    assert_eq!(Vec::from_iter(status.instances.iter().map(|it| it.reachable)), [true, true, false]);
+    assert!(status.problems.iter().all(|it| !it.message.contains("forget")), "{:?}", status.problems);
+    let answer = script.answer_to(Request::Forget { switch: SwitchId(0), key: None });
+    assert!(refusal(answer).contains("is running"));
+}
+
+#[test]
+fn an_operation_ends_though_the_leader_still_waits_for_a_host() {
+    let mut script = waiting_for_a_spare();
+    assert_eq!(script.wait(s(5)).begin(Goal::Scale(1)).wait(s(29)).outcome(), None);
+    assert_eq!(script.wait(s(2)).outcome(), Some(Outcome::RolledBack));
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use ferry_wire::failover::{FailoverHold, HoldReason};
 use ferry_wire::log::Record;
-use ferry_wire::{Incarnation, NodeId, Owner, SwitchId, Time, WorkerId};
+use ferry_wire::{Incarnation, InstanceId, NodeId, Owner, SwitchId, Time, WorkerId};
 
 use super::{Contact, FailureDetector};
 use crate::coordinator::state::ClusterState;
@@ -35,8 +35,8 @@ pub struct Fences {
     pub joining: BTreeMap<WorkerId, Time>,
     /// The spares that have told a switch that they are about to exit.
     leaving: BTreeSet<Owner>,
-    /// When a new process last asked for each worker's place. One at another address cannot join until the old one is fenced.
-    applicants: BTreeMap<WorkerId, Time>,
+    /// When a new process last asked for each instance's place. One at another address cannot join until the old one is fenced.
+    applicants: BTreeMap<InstanceId, Time>,
 }
 
 /// Why a worker that is lost is not fenced.
@@ -74,10 +74,10 @@ impl FailureDetector {
         })
     }
 
-    /// Takes a request to join from a process whose id the table lists at another address.
+    /// Takes a request to join from a process whose id the table lists for another.
     pub fn note_applicant(&mut self, now: Time, node: NodeId) {
         if let NodeId::Worker(worker) = node {
-            self.fences.applicants.insert(worker, now);
+            self.fences.applicants.insert(worker.instance(), now);
         }
     }
 
@@ -185,7 +185,7 @@ impl FailureDetector {
 
     fn reprieve(&self, now: Time, worker: Owner, cluster: &ClusterState) -> Option<Reprieve> {
         // Whoever runs the tier has replaced the process, so it will not be back.
-        if self.fences.applicants.contains_key(&worker.worker) {
+        if self.fences.applicants.contains_key(&worker.worker.instance()) {
             return None;
         }
         let awaited_for = self.awaited_for(now, worker, cluster);

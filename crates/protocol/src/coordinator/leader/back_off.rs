@@ -73,10 +73,9 @@ impl BackOffTimers {
                 return !is_seen;
             }
             let instance = owner.worker.instance();
-            let failures = cluster.failures.get(&instance).filter(|it| it.is_backed_off && it.back_offs == 1);
-            // The first record ends the back-off, and the second forgets the failure.
-            let excuse = failures.map(|it| Record::StayedUp { instance, since_unix_us: it.last_unix_us });
-            records.extend([excuse.clone(), excuse].into_iter().flatten());
+            if cluster.failures.get(&instance).is_some_and(|it| it.is_backed_off && it.back_offs == 1) {
+                records.extend(cluster.forget_failures(instance));
+            }
             false
         });
     }

@@ -7,6 +7,7 @@ use ferry_wire::{InstanceId, NodeId, SwitchId};
 
 use super::admission::begin;
 use super::context::LeaderContext;
+use super::witnesses::Witnesses;
 use super::{configure, upgrade, vip_edits};
 use crate::coordinator::state::ClusterState;
 
@@ -19,6 +20,7 @@ const MAX_REASON_BYTES: usize = 4096;
 /// Decides a request for a change, and adds its records to a batch. For a VIP it also gives the differences.
 pub fn decide(
     context: &LeaderContext,
+    witnesses: &Witnesses,
     request: &Request,
     records: &mut Vec<Record>,
 ) -> (Verdict, Vec<String>) {
@@ -46,7 +48,7 @@ pub fn decide(
             return (Verdict::Killed(killed), Vec::new());
         }
         Request::Confirm { confirmation, .. } => super::confirmation::decide(context, confirmation),
-        Request::Forget { switch, .. } => forget(context, *switch),
+        Request::Forget { switch, .. } => forget(context, *switch, witnesses.is_blank(*switch)),
         Request::ForgetInstance { instance, .. } => forget_instance(cluster, *instance),
         _ => unreachable!("what changes nothing has been answered"),
     };
@@ -68,17 +70,21 @@ fn cancel(cluster: &ClusterState) -> Decision {
 
 /// A process that has since joined under its id is not the one that is meant.
 fn forget_instance(cluster: &ClusterState, instance: InstanceId) -> Decision {
-    if cluster.table.instances_that_may_wake().contains(&instance) {
-        Ok(vec![Record::FencedNews(FencedNews::Stopped(instance))])
-    } else if cluster.table.workers().any(|(owner, _)| owner.worker.instance() == instance) {
-        Err(format!("instance {instance} is a member; if it is dead, try again once it has failed over"))
-    } else {
-        Ok(Vec::new())
+    let may_wake = cluster.table.instances_that_may_wake().contains(&instance);
+    let mut records = Vec::from_iter(may_wake.then_some(Record::FencedNews(FencedNews::Stopped(instance))));
+    if !cluster.table.workers().any(|(owner, _)| owner.worker.instance() == instance) {
+        records.extend(cluster.forget_failures(instance));
+    } else if !may_wake {
+        return Err(format!(
+            "instance {instance} is a member; if it is dead, try again once it has failed over"
+        ));
     }
+    Ok(records)
 }
 
 /// Ends a takeover's wait for the switch, and takes it out of the table. One that died as it joined needs both.
-fn forget(context: &LeaderContext, switch: SwitchId) -> Decision {
+/// One that runs may be forgotten only if it has restarted and `has_lost_its_disk`, with all that it had promised.
+fn forget(context: &LeaderContext, switch: SwitchId, has_lost_its_disk: bool) -> Decision {
     let LeaderContext { now, cluster, ref detector, .. } = *context;
     let (node, mut records) = (NodeId::Switch(switch), Vec::new());
     let is_awaited = detector.awaited_switches(cluster).contains(&switch);
@@ -94,7 +100,10 @@ fn forget(context: &LeaderContext, switch: SwitchId) -> Decision {
     if cluster.table.members.contains_key(&node) {
         // If it has spoken here and is awaited all the same, the operator means the one at its old address.
         let has_moved = is_awaited && detector.has_heard(node, cluster);
-        if !detector.is_reachable(now, node, &cluster.timing()) {
+        let timing = cluster.timing();
+        if !detector.is_running(now, node, &timing)
+            || has_lost_its_disk && !detector.is_reachable(now, node, &timing)
+        {
             records.push(Record::Forgot { switch });
         } else if !has_moved {
             return Err(format!("{node} is running, or was a moment ago; stop it, and then try again"));
@@ -149,7 +158,11 @@ mod tests {
             let (now, head, cluster, detector) =
                 (Time::ZERO + silence, Head::default(), &cluster, &mut detector);
             let (events, responses) = (&mut Vec::new(), &mut Vec::new());
-            forget(&LeaderContext { now, unix_us: 0, head, cluster, detector, events, responses }, switch)
+            forget(
+                &LeaderContext { now, unix_us: 0, head, cluster, detector, events, responses },
+                switch,
+                false,
+            )
         };
         assert_eq!(after(Duration::ZERO), Ok(vec![Record::Stopped { switch }]));
         assert_eq!(

@@ -40,6 +40,8 @@ pub fn review(
         is_awaited,
         question: is_awaited.then_some(question),
         unheard: Vec::new(),
+        sending: survivors.awaited(cluster).map(|node| node.to_string()),
+        further_steps: cluster.takeover.iter().flat_map(|it| it.moved_switches(&cluster.table)).collect(),
         is_listening: is_awaited && evidence.is_listening(now),
         survivor: survivor.filter(|_| is_awaited).map(|(node, identity, differences)| Survivor {
             node: node.to_string(),
@@ -56,6 +58,12 @@ pub fn decide(context: &LeaderContext, confirmation: &Confirmation) -> Result<Ve
     if !survivors.await_confirmation(cluster) {
         let asks_for_nothing = *take != Some(Take::Survivor) && former_backends.is_empty();
         return if asks_for_nothing { Ok(Vec::new()) } else { Err(NOT_AWAITED.into()) };
+    }
+    if let Some(node) = survivors.awaited(cluster) {
+        return Err(format!(
+            "{node} has outlived the lost log, and its configuration has yet to arrive; try again once `ferry confirm \
+             --dry-run` shows it, or do without it with --backup"
+        ));
     }
     let (old, later) = (cluster.config(), survivors.in_order());
     let mut wanted = match (take, later.last()) {

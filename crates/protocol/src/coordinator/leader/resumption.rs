@@ -103,6 +103,15 @@ impl Resumption {
         }
     }
 
+    /// Whether the operator's word, if that was given, would be lost with this leader. The next would call the roll again.
+    pub fn is_under_way(&self) -> bool {
+        match self {
+            Self::Trusted => false,
+            Self::CallsTheRoll(roll) => roll.is_confirmed,
+            Self::AwaitsSwitches(_) => true,
+        }
+    }
+
     /// For a listed worker whose table the log accounts for.
     pub fn handle_report(&mut self, from: WorkerId) {
         if let Self::CallsTheRoll(roll) = self {
@@ -215,7 +224,7 @@ impl Resumption {
             question: Some(Question::Restarted),
             unheard: Some(self.unheard(cluster)).filter(|names| !names.is_empty())?,
             is_listening: self.is_listening(now, cluster),
-            survivor: None,
+            ..Review::default()
         })
     }
 

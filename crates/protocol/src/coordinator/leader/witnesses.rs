@@ -127,6 +127,14 @@ impl Witnesses {
         }
     }
 
+    /// Whether a switch has last said that it has no position.
+    pub fn is_blank(&self, id: SwitchId) -> bool {
+        self.switches
+            .get(&id)
+            .and_then(|it| it.answer)
+            .is_some_and(|it| matches!(it.memory, Memory::Blank(_)))
+    }
+
     /// Whether this process of a switch has a position, so that it may join. A listed voter without one could not help
     /// to make a majority, and would be needed for it.
     pub fn has_position(&self, id: SwitchId, process: u32) -> bool {

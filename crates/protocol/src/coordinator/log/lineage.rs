@@ -12,12 +12,22 @@ use crate::coordinator::state::push_bounded;
 
 /// Their hashes take half a megabyte.
 const KEPT_BATCHES: usize = 1 << 16;
+/// A snapshot has the hashes of this many, in 37 KB. It must fit a request to an etcd that has the default limits.
+const IN_A_SNAPSHOT: usize = 4096;
 
 /// The hashes of the latest batches that have been applied, oldest first.
 #[derive(Default)]
 pub struct Lineage(VecDeque<u64>);
 
 impl Lineage {
+    pub fn from_snapshot(hashes: Vec<u64>) -> Self {
+        Self(hashes.into())
+    }
+
+    pub fn for_snapshot(&self) -> Vec<u64> {
+        self.0.range(self.0.len().saturating_sub(IN_A_SNAPSHOT)..).copied().collect()
+    }
+
     pub fn add(&mut self, index: u64, batch: &Batch) {
         push_bounded(&mut self.0, hash(index, batch), KEPT_BATCHES);
     }

@@ -18,6 +18,13 @@ impl ClusterState {
         self.failures.get(&id).is_some_and(|failures| failures.is_backed_off)
     }
 
+    /// The first record ends an instance's back-off, and the second forgets its failures.
+    pub(in crate::coordinator) fn forget_failures(&self, instance: InstanceId) -> Vec<Record> {
+        let stayed_up =
+            |it: &Failures| vec![Record::StayedUp { instance, since_unix_us: it.last_unix_us }; 2];
+        self.failures.get(&instance).map(stayed_up).unwrap_or_default()
+    }
+
     /// Takes a record before the rest of the cluster state does.
     pub(super) fn follow_failures(&mut self, record: &Record, unix_us: u64) {
         match *record {

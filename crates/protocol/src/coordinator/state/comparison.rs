@@ -27,11 +27,15 @@ const SHOWN_FOR_US: u64 = 86_400_000_000;
 /// What the log keeps of the restore with which its history began.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Restored {
-    /// For each earlier history, the version up to which the backup or a comparison has accounted for its changes.
+    /// For each earlier history, the version up to which a comparison has accounted for its changes.
     pub(super) known: BTreeMap<u64, Version>,
-    /// Only a build of format 8 reads this and the following fields.
+    /// The backup's history, and the version in which its configuration last changed.
     #[serde(default)]
     pub(super) backup: (u64, Version),
+    /// Of that configuration. Since format 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(super) revision: Option<String>,
+    /// Only a build of format 8 reads this and the following fields.
     #[serde(default)]
     pub(super) holdings: BTreeSet<u64>,
     #[serde(default)]
@@ -76,11 +80,26 @@ impl ClusterState {
         }
     }
 
+    /// Whether there is evidence that a survivor knows of no change which the backup lacks. Its version is none, because the
+    /// backup may be of a log that was rewound, and has used the same versions for other changes.
+    pub fn backup_covers(&self, survivor: &RoutingTable) -> bool {
+        let history = survivor.identity.history;
+        // A rewound log does not get so far without its witnesses that it would forget a digest.
+        let has_passed_through = self.table.knows.get(&history) >= Some(&survivor.version)
+            && self.digest_at(survivor.version).is_none_or(|digest| digest == survivor.digest);
+        let has_the_same = |restored: &Restored| {
+            restored.backup == (history, survivor.configured)
+                && restored.revision.clone().unwrap_or_else(|| self.config().revision())
+                    == survivor.wanted_config().revision()
+        };
+        has_passed_through || self.restored.as_ref().is_some_and(has_the_same)
+    }
+
     /// A survivor's configuration, as this tier could have it. An address never leaves the pool or changes its place there.
     pub fn config_of(&self, survivor: &RoutingTable) -> Config {
-        let theirs = &survivor.config.public;
+        let mut config = survivor.wanted_config();
+        let theirs = &std::mem::replace(&mut config.public, self.config().public.clone());
         let in_use = BTreeSet::from_iter(theirs.iter().filter(|it| !it.retired).map(|it| it.address));
-        let mut config = Config { public: self.config().public.clone(), ..survivor.config.clone() };
         config.add_as_retired(theirs);
         // One that was added again after the restore may have been given another home than its tenant has there.
         let homes = BTreeMap::from_iter(theirs.iter().map(|it| (it.address, it.home)));

@@ -6,13 +6,13 @@ use ferry_wire::config::{PublicAddress, Route};
 use ferry_wire::confirmation::{Confirmation, FormerBackend, Review, Take};
 use ferry_wire::format::FORMAT_9;
 use ferry_wire::log::{Predecessor, Record, Reply, Request};
-use ferry_wire::message::{Message, Report};
+use ferry_wire::message::{Introduction, Message, Report};
 use ferry_wire::tenant::{Tenant, TenantRoute};
 use ferry_wire::{Config, NodeId, Side, TenantId, VERSION};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::tier::{A, Tier, config};
+use crate::tier::{A, SWITCHES, Tier, address, config, ms};
 use crate::upkeep::Bench;
 
 pub fn founded(more: &str) -> ClusterState {
@@ -52,6 +52,24 @@ impl Bench {
         let report = Message::Report(lost.table.identity, Report::Table(lost.table.clone().into()));
         self.coordinator.handle_message(self.tier.now, NodeId::Worker(A), report);
         self
+    }
+
+    /// A switch says that it has that table on its disk, and is then silent for a minute.
+    fn hear_of_survivor(&mut self, lost: &ClusterState) -> &mut Self {
+        let (history, configured) = (Predecessor::default(), Some(lost.table.configured));
+        let introduction = Introduction { address: address(1), history, configured, silent_owners: None };
+        let report = Message::Report(lost.table.identity, Report::Introduction(introduction));
+        self.coordinator.handle_message(self.tier.now, NodeId::Switch(SWITCHES[0]), report);
+        let until = self.tier.now + ms(60_000);
+        while self.tier.now < until {
+            self.commit();
+        }
+        self
+    }
+
+    fn obstacle(&mut self) -> String {
+        let Response::Status(status) = self.ask(api::Request::Status) else { panic!("there is no status") };
+        status.obstacle.unwrap_or_default()
     }
 
     fn review(&mut self) -> Review {
@@ -385,4 +403,96 @@ fn a_confirmation_that_is_too_large_for_the_log_is_refused_and_a_list_of_differe
     assert!(
         restored.config() == backup.config() && told(restored).starts_with("not restored: - tenants.acme")
     );
+}
+
+/// The log was put back to before acme's removal, and used that version for another change before it heard its nodes.
+#[test]
+fn the_backup_of_a_rewound_log_does_not_hide_a_change_whose_version_it_has_used_again() {
+    for changes_since_the_rewind in 1..=3 {
+        let (mut backup, _) = handed_over();
+        let mut lost = backup.clone();
+        set(&mut lost, "acme", None);
+        (0..changes_since_the_rewind).for_each(|n| set(&mut backup, "other", tenant(60 + n, &[])));
+        let mut bench = Bench::restored(&backup, 2);
+        let shown = bench.hear_survivor(&lost).review().survivor.expect("it is not heard").differences;
+        assert!(shown[0].starts_with("- tenants.acme"), "{shown:?}");
+        assert_eq!(holder(&bench.confirm_taking(Some(Take::Survivor)).unwrap(), 50, "10.1.0.5"), None);
+    }
+}
+
+#[test]
+fn a_survivor_with_the_backups_configuration_does_not_undo_a_change_that_was_made_since_the_restore() {
+    let (backup, _) = handed_over();
+    let (mut lost, mut edited) = (backup.clone(), backup.restore(2, &Predecessor::default(), 0));
+    lost.apply(&Record::TimeoutsFell, 0);
+    set(&mut edited, "acme", None);
+    for take in [None, Some(Take::Survivor)] {
+        let restored = Bench::leading(edited.clone()).hear_survivor(&lost).confirm_taking(take).unwrap();
+        assert_eq!(holder(&restored, 50, "10.1.0.5"), None);
+    }
+}
+
+/// A backup, and the tier while three changes wait for a switch: acme's next hop, that of a range in `edge.routes`, and an address.
+fn half_changed(format: u8) -> (ClusterState, ClusterState) {
+    let moved = |prefix| TenantRoute { via: vec!["127.0.0.77:4789".parse().unwrap()], ..route(prefix, 7) };
+    let mut lost = ClusterState::founded(1, config(""), Some(format));
+    edit(&mut lost, |config| config.edge.routes = vec![route("10.0.0.0/8", 7).into()]);
+    set(&mut lost, "acme", tenant(50, &["10.1.0.0/24"]));
+    let backup = lost.clone();
+    set(&mut lost, "acme", Some(Tenant { vni: 50, routes: vec![moved("10.1.0.0/24")], ..Tenant::default() }));
+    let mut config = lost.config().without_tenants();
+    config.edge.routes = vec![moved("10.0.0.0/8").into()];
+    config.add_public(&["192.0.2.7".into()]).unwrap();
+    lost.apply(&Record::Configured { config: config.into() }, 0);
+    assert!(lost.table.config.edge.routes.is_empty() && lost.table.config.tenants != lost.config().tenants);
+    (backup, lost)
+}
+
+#[test]
+fn a_change_that_waited_for_a_switch_is_taken_whole() {
+    let (backup, mut lost) = half_changed(VERSION);
+    assert_eq!(restore(&backup, &lost, Take::Survivor).config(), lost.config());
+    lost.apply(&Record::Spread, 0);
+    set(&mut lost, "acme", None);
+    assert_eq!(restore(&backup, &lost, Take::Survivor).config(), lost.config());
+}
+
+#[test]
+fn in_format_9_such_a_change_leaves_every_range_a_route_and_a_configuration_that_can_be_read() {
+    let (backup, lost) = half_changed(FORMAT_9);
+    assert_eq!(lost.table.second_step, None);
+    let restored = restore(&backup, &lost, Take::Survivor);
+    assert_eq!(restored.config().edge.routes, lost.config().edge.routes);
+    assert_eq!(restored.config().tenants, backup.config().tenants);
+}
+
+#[test]
+fn a_switch_that_has_moved_since_the_backup_is_named_with_both_addresses_before_and_after_the_confirmation() {
+    let mut tier = Tier::new("");
+    tier.cluster = tier.cluster.restore(2, &Predecessor::default(), 0);
+    let switches = [(SWITCHES[1], Some(address(5)))].into();
+    tier.log(Record::Preceded(Predecessor { switches, ..Predecessor::default() }));
+    let (mut bench, advice) = (Bench::new(tier), "switch 1 has been at 127.0.0.1:1 and at 127.0.0.1:5");
+    assert!(matches!(&bench.review().further_steps[..], [step] if step.contains(advice)));
+    bench.confirm_taking(None).unwrap();
+    assert!(bench.obstacle().contains(advice));
+}
+
+#[test]
+fn nothing_is_confirmed_or_dealt_out_while_a_survivors_table_is_on_its_way() {
+    let (backup, lost) = handed_over();
+    let mut bench = Bench::restored(&backup, 2);
+    assert_eq!(bench.hear_of_survivor(&lost).review().sending.unwrap(), "switch 0");
+    for take in [None, Some(Take::Survivor)] {
+        assert!(bench.confirm_taking(take).unwrap_err().contains("has yet to arrive"));
+    }
+    let restored = bench.hear_survivor(&lost).confirm_taking(Some(Take::Survivor)).unwrap();
+    assert_eq!(holder(&restored, 50, "10.1.0.5").unwrap(), "newco");
+
+    // It is heard of only after the confirmation, and then stops for good.
+    let mut bench = Bench::restored(&backup, 2);
+    bench.confirm_taking(None).unwrap();
+    assert!(bench.hear_of_survivor(&lost).obstacle().contains("until switch 0 has sent"));
+    bench.confirm_taking(Some(Take::Backup)).unwrap();
+    assert!(!bench.obstacle().contains("has sent"));
 }

@@ -5,8 +5,11 @@ use std::net::SocketAddr;
 
 use ferry_wire::SwitchId;
 use ferry_wire::log::Predecessor;
-use ferry_wire::table::Version;
+use ferry_wire::table::{RoutingTable, Version};
 use serde::{Deserialize, Serialize};
+
+/// The status names no more switches than this.
+const MOST_NAMED: usize = 16;
 
 /// What the log knows of earlier histories, until this one has dealt out its slots.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -26,6 +29,22 @@ pub struct Takeover {
 }
 
 impl Takeover {
+    /// Advice on each switch that is known at several addresses. It can join at only one, and that says nothing about the others.
+    pub fn moved_switches(&self, table: &RoutingTable) -> Vec<String> {
+        let mut addresses = BTreeMap::<_, BTreeSet<_>>::new();
+        for (id, had) in self.switches() {
+            let has = table.switch(id).map(|member| member.applicant.address);
+            addresses.entry(id).or_default().extend(had.into_iter().chain(has));
+        }
+        let advice = |(id, all): (_, BTreeSet<SocketAddr>)| {
+            let all = Vec::from_iter(all.iter().map(ToString::to_string)).join(" and at ");
+            format!(
+                "switch {id} has been at {all}, so once it has joined at one address and surely runs at no other, run `ferry forget {id}`"
+            )
+        };
+        addresses.into_iter().filter(|(_, all)| all.len() > 1).take(MOST_NAMED).map(advice).collect()
+    }
+
     /// Those that are not known to have stopped.
     pub fn switches(&self) -> impl Iterator<Item = (SwitchId, Option<SocketAddr>)> {
         self.from.switches.iter().copied().filter(|&(id, had)| {
