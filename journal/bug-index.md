@@ -84,6 +84,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [reused-backend](bugs/reused-backend.md): a restore gave a VIP back a backend that had become another's
 - [second-restore](bugs/second-restore.md): a second restore gave a range back to a removed tenant
 - [slow-restore](bugs/slow-restore.md): `ferry restore` hangs in silence over an ordinary remote link
+- [slow-survivor](bugs/slow-survivor.md): a restored tier served before a survivor's table had arrived
 - [split-vip](bugs/split-vip.md): a restore gave a VIP's UDP back to its former tenant
 - [survivor-half-change](bugs/survivor-half-change.md): a restore took half of a change
 - [survivor-unseen](bugs/survivor-unseen.md): a restore missed the survivors' change
@@ -583,8 +584,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [no-checksum](bugs/no-checksum.md) (**open**): fragments with no checksum are dropped though no other tenant could be meant
 - [order-across-switches](bugs/order-across-switches.md) (**limit**): a flow's packets keep their order for each switch, and not across switches
 - [rebuilt-frame](bugs/rebuilt-frame.md): a removed tenant passed for its neighbour once the switch had rebuilt its frame
-- [scattered-fragments](bugs/scattered-fragments.md): a leftover fragment could be joined to another tenant's datagram a second later
 - [runbook-firewall](bugs/runbook-firewall.md): the runbook's firewall gave a false status, and blocked backups
+- [scattered-fragments](bugs/scattered-fragments.md): a leftover fragment could be joined to another tenant's datagram a second later
 - [second-address](bugs/second-address.md): a dual-stack peer's IPv6 address is not bound to its hosts
 - [server-fragments-mix](bugs/server-fragments-mix.md): A switch could join an outside server's fragments for two tenants
 - [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
