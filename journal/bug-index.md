@@ -631,7 +631,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rewound-log](bugs/rewound-log.md): a log whose disks were all put back gives a slot two owners
 - [slow-log-read](bugs/slow-log-read.md): a large log was never read over a slow link
 - [snapshot-deposes](bugs/snapshot-deposes.md) (**open**): a large snapshot on slow links takes the log down, and it stays down
-- [vip-edits-grow-log](bugs/vip-edits-grow-log.md) (**open**): with very many backends, each edit of a VIP grows the log by megabytes
+- [vip-edits-grow-log](bugs/vip-edits-grow-log.md) (**open**): with very many backends, each edit of a VIP grows the log's members by megabytes
 - [witness-gaps](bugs/witness-gaps.md): a log that is put back with its witnesses is led behind a partition
 - [witness-majority](bugs/witness-majority.md) (**open**): a few dead switches of a large tier can stop every failover
 

@@ -13,9 +13,10 @@ mechanism = "Sizing and the planner"
 
 ## How it showed
 It is a known cost of [the check that an instance is ready](../../docs/design/operations.md), and was found again by reading.
+On real processes, with `--min 3` and one tenant's next hop that ignored the spare, two instances still served after 20 s. Three did when it answered.
 
 ## Cause
 The tier fills no instance that a next hop ignores, since every instance serves every tenant and that tenant's flows would be cut off. So one tenant's next hop decides for all.
 
 ## Tests
-None has been written yet.
+- Expected to fail: the case `autoscaler:firewall` in `tools/promises/cases/autoscaling.py`

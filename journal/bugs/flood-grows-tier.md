@@ -12,10 +12,11 @@ mechanism = "Sizing and the planner"
 # flood-grows-tier: a flood makes the autoscaler grow the tier to its limit
 
 ## How it showed
-It was a known cost of giving each VIP a default share of the tables, and has not been run by itself.
+It was a known cost of giving each VIP a default share of the tables.
+On real processes, 5,000 SYNs a second grew a tier with room for 10,000 flows an instance from one instance to its `max` of four.
 
 ## Cause
 The autoscaler grows the tier before a service meets its share, and cannot tell a flood's flows from a service's.
 
 ## Tests
-None has been written yet.
+- Expected to fail: the case `autoscaler:flood` in `tools/promises/cases/autoscaling.py`

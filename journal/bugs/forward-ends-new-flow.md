@@ -12,7 +12,8 @@ mechanism = "Configuration"
 # forward-ends-new-flow: a flow that opens just as its port is forwarded is ended with no `--force`
 
 ## How it showed
-It is what was left when [forward-unseen](forward-unseen.md) was mended. It is known from reading.
+It is what was left when [forward-unseen](forward-unseen.md) was mended.
+On real processes, with the search held up by a frozen instance, eight of ten commands exited with 0 and ended such a flow.
 
 ## Cause
 The command searches for flows on the port, and then makes the change. Nothing keeps a flow from opening in between.
@@ -21,4 +22,4 @@ The command searches for flows on the port, and then makes the change. Nothing k
 Have the workers reserve the port before the search.
 
 ## Tests
-None has been written yet.
+- Expected to fail: the case `forward:during-search` in `tools/promises/cases/forwards.py`

@@ -13,9 +13,10 @@ mechanism = "Sizing and the planner"
 
 ## How it showed
 In an independent test at 2c715550, a tier of 262,144 slots was accepted. A worker with half of them was 47% busy at rest, and shed new flows. Once, on crowded cores, instances were fenced.
+In the case below, an instance with only silent flows took 41% of a core, and `ferry_tier_instance_busy_ratio` said 0. With 4,096 slots it took 1%.
 
 ## Cause
 Not traced. By reading, `has_outgrown_measure` has a worker report every slot after each 3% of growth.
 
 ## Tests
-None. It has been seen once or twice, at a size that no test has.
+- Expected to fail: the case `largest:slots` in `tools/promises/cases/largest_tiers.py`

@@ -12,7 +12,8 @@ mechanism = "Ports, lookups and their quarantine"
 # shared-refusal-notes: one flood can use up a successor's notes of whom it has refused
 
 ## How it showed
-It was [known when early admission was designed](../decisions/refuse-once.md), for VIPs. An independent reading at 2c715550 found the same for tenants. Neither has been run.
+It was [known when early admission was designed](../decisions/refuse-once.md), for VIPs. An independent reading at 2c715550 found the same for tenants.
+On real processes with eight slots, after 60,000 clients of one VIP had been refused, 0 of another VIP's 100 were admitted in three tries. After 600, all were. Tenants have not been tried.
 
 ## Cause
 A successor admits a client that it has refused before, and keeps a note of each. All VIPs and tenants share a slot's notes, and no quota applies before them.
@@ -21,4 +22,4 @@ A successor admits a client that it has refused before, and keeps a note of each
 Give each VIP and tenant its share of the notes.
 
 ## Tests
-None has been written yet.
+- Expected to fail: the case `refusals:beside-a-flood` in `tools/promises/cases/refusals.py`

@@ -12,10 +12,11 @@ mechanism = "The age of packets"
 # udp-refused-with-no-leader: beside a dead switch and a dead instance, a tier with no leader refuses new UDP
 
 ## How it showed
-It is the cost of mending [partition-remap](partition-remap.md), and is known from reading.
+It is the cost of mending [partition-remap](partition-remap.md).
+On real processes, with timeouts and a hold time of 3 s, the survivor opened no UDP flow from the twelfth second on. With a leader it went on.
 
 ## Cause
 The survivors cannot tell those deaths from a partition, behind which their flows' packets may be waiting. So they end no idle flow, and the ports run out.
 
 ## Tests
-None has been written yet.
+- Expected to fail: the case `refusals:no-leader` in `tools/promises/cases/refusals.py`

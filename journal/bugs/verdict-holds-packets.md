@@ -21,4 +21,4 @@ Each verdict rebuilds the whole policy, on every packet thread.
 Rebuild only the VIPs of that backend.
 
 ## Tests
-None. It has been seen once or twice, at a size that no test has.
+- Expected to fail: the case `largest:verdict` in `tools/promises/cases/largest_tiers.py`
