@@ -30,3 +30,13 @@ One thread sent runs over loopback and read them back, with the option and witho
 
 So a datagram that came in a run costs about 1 µs more, and one that came alone costs the same. A card joins only consecutive datagrams with one outer source port and one size, which mostly means one bulk flow.
 A full bundle of `harborline` has 126 packets, so each pays about 9 ns. AF_XDP never had the offload.
+
+The release build then ran `harborline`'s traffic through two switches and two instances on four cores, with the option and with it taken off the edge's socket, in turn. These are ns a packet. The runner is the sender, and over loopback the kernel cuts a run on the sender's time.
+
+| traffic | switch, with | without | runner, with | without |
+| --- | --- | --- | --- | --- |
+| bundles, at 3 Mpps | 143, 156 | 159, 152 | 286, 274 | 294, 283 |
+| plain VXLAN in long runs, at 0.4 Mpps | 981, 1,157, 1,188 | 1,876, 2,088, 2,002 | 1,235, 1,312, 1,374 | 2,154, 2,295, 2,238 |
+
+A third pair with bundles is left out: neither run passed, on a machine that had other work, and that was not traced. Their switches took 195 and 227.
+The runner sends all of a switch's plain datagrams from one port and in runs, which is the offload's best case. There the loss is 1.8 µs a packet in all.
