@@ -574,6 +574,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [bird-reload](bugs/bird-reload.md): reloading BIRD withdrew a ready switch's route
 - [clock-set-back](bugs/clock-set-back.md): a wall clock that was set back made the packets in a switch's socket seem younger
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
+- [equal-sums](bugs/equal-sums.md) (**limit**): a wrong join whose checksum fits passes
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
 - [finished-capture](bugs/finished-capture.md) (**limit**): a copy of an unfinished packet is finished like a tunnel's
 - [forged-source](bugs/forged-source.md): a tenant's peer could use any source address

@@ -141,6 +141,14 @@ fn a_leftover_is_not_joined_to_another_tenants_datagram_though_the_checksum_fits
     assert_eq!(accepted(one[1..].iter().chain(&others).chain(&two[..1])), 40);
 }
 
+// Known issue: journal/bugs/equal-sums.md
+#[test]
+#[should_panic(expected = "they were joined")]
+fn nor_is_one_that_comes_next_to_it() {
+    let [one, two] = [(0, 0x00), (1, 0xFF)].map(|(n, byte)| halves([SERVER, PORTS[n]], 0, byte, true));
+    assert_eq!(accepted([&one[0], &two[1]]), 0, "they were joined");
+}
+
 #[test]
 fn one_tenants_fragments_do_not_count_as_coming_between_those_of_another_with_its_address() {
     let ends = ["10.0.0.2:1000", "198.51.100.2:1"];
