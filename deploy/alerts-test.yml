@@ -84,6 +84,29 @@ tests:
         eval_time: 9m
         exp_samples: [{labels: '{switch="2"}', value: 1}, {labels: '{worker="2.0"}', value: 1}]
 
+  # A reason that no rule names pages, and strays and quotas do not.
+  - interval: 1m
+    input_series:
+      - {series: 'ferry_worker_refused_total{reason="nat_log_stalled"}', values: 0+9x9}
+      - {series: 'ferry_worker_refused_total{reason="of_a_later_release"}', values: 0+9x9}
+      - {series: 'ferry_worker_refused_total{reason="no_flow"}', values: 0+9x9}
+      - {series: 'ferry_worker_refused_total{reason="too_big"}', values: 0+9x9}
+      - {series: 'ferry_worker_refused_total{reason="port_quota"}', values: 0+9x9}
+      - {series: 'ferry_worker_refused_total{reason="quarantine"}', values: 0+9x9}
+    promql_expr_test:
+      - expr: count by (reason) (ALERTS{alertname="FerryRefusingConnections", alertstate="firing", severity="page"})
+        eval_time: 5m
+        exp_samples: [{labels: '{reason="nat_log_stalled"}', value: 1}, {labels: '{reason="of_a_later_release"}', value: 1}]
+
+  # An instance fails in the fifth minute.
+  - interval: 1m
+    input_series:
+      - {series: ferry_tier_last_failover_timestamp_seconds, values: 0x4 290x30}
+    promql_expr_test:
+      - {expr: &failover 'count(ALERTS{alertname="FerryFailover", alertstate="firing"})', eval_time: 4m, exp_samples: []}
+      - {expr: *failover, eval_time: 5m, exp_samples: [{labels: "{}", value: 1}]}
+      - {expr: *failover, eval_time: 21m, exp_samples: []}
+
   # Certificates with 61 days left, then 59, and then 6.
   - interval: 1m
     input_series:

@@ -46,6 +46,12 @@ groups:
         annotations:
           summary: "{{ $value }} slots have no living owner, and their packets go unanswered."
 
+      - alert: FerryFailover
+        expr: time() - (max(ferry_tier_last_failover_timestamp_seconds) > 0) < 900
+        labels: {severity: ticket}
+        annotations:
+          summary: "An instance failed {{ $value | humanizeDuration }} ago, and its connections ended. Others have its slots. `ferry status` names it."
+
       - alert: FerryWorkerWithoutLease
         expr: ferry_worker_leased == 0 and ferry_worker_slots > 0
         for: 15s
@@ -179,8 +185,15 @@ groups:
         annotations:
           summary: An instance is over 85% busy, and the autoscaler may add no more. Raise `max`.
 
+      # Any reason pages unless it is listed here. The lines have, in turn: strays, which anybody can send; packets of single
+      # connections; what an operator has asked for; and the quarantine, which has an alert of its own.
       - alert: FerryRefusingConnections
-        expr: sum by (reason) (rate(ferry_worker_refused_total{reason=~"table_full|ports_full|no_backend|vip_full"}[5m])) > 0
+        expr: >-
+          sum by (reason) (rate(ferry_worker_refused_total{
+            reason!~"no_flow|no_vip|wrong_remote|wrong_source|foreign_address|bad_address|unsupported_protocol|tcp_flags|tcp_window|ttl_exceeded",
+            reason!~"too_big|old_connection|backend_clash|late|doubtful_age|wrong_slot",
+            reason!~"port_quota|rate_quota|backend_retired|route_removed",
+            reason!="quarantine"}[5m])) > 0
         for: 1m
         labels: {severity: page}
         annotations:

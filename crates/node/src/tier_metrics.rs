@@ -58,6 +58,8 @@ fn write(overview: &Overview, tenants: &[TenantStatus], sheet: &mut Sheet) {
     let ports_a_slot = (status.ports / u64::from(status.slots.max(1))).max(1);
     sheet.add("tier", "operation_running_seconds", &[], running_us as f64 / 1e6);
     sheet.add("tier", "orphaned_slots", &[], status.orphaned_slots);
+    let last_failover_us = status.failovers.iter().map(|it| it.unix_us).max().unwrap_or(0);
+    sheet.add("tier", "last_failover_timestamp_seconds", &[], last_failover_us / 1_000_000);
     sheet.add("tier", "ports", &[], status.ports);
     sheet.add("tier", "ports_used", &[], status.ports_used);
     if let Some(of_tenants) = fullest_own_addresses(tenants) {

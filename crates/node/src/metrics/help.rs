@@ -122,6 +122,9 @@ pub fn of(name: &str) -> Option<&'static str> {
         "ports_used" => "Public ports that flows have, those that have just closed included.",
         "tenant_ports_used" => "Public ports that a named tenant's flows have.",
         "tenant_max_ports" => "The tenant's quota of public ports, if it has one.",
+        "last_failover_timestamp_seconds" => {
+            "When an instance last failed and its flows ended, or 0 if none has within the hour."
+        }
         "tenant_refused_total" => "New flows that the tenant has been refused, for any reason.",
         "tenant_bytes_total" => "IP bytes translated for the tenant and its VIPs, from or to the outside.",
         "tenant_packets_total" => "Packets translated for the tenant and its VIPs, from or to the outside.",
