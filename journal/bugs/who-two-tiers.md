@@ -13,7 +13,7 @@ Slots were known by their numbers alone, so one tier's founding or failover empt
 ## Fix
 Each list of slots now names its tier. The files of a tier that ran beside the one that names the port are left out. If none or several name it, the answer is uncertain.
 
-An older file names its tier only when a slot moves, or by joining on to a file that does. Old files with neither cannot be told apart, and must still be kept in separate folders.
+An older file names its tier only when a slot moves, or by joining on to a file that does. Old files with neither cannot be told apart, and must still be kept in separate folders. No reader could do better: a worker of each tier may have written the very same bytes, since such a file has only times, slot numbers and flows, and the right answer depends on which tier it came from.
 
 ## Cost
 Such an archive is read twice. Each list of slots is 70 bytes longer.

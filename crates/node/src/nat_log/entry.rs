@@ -103,6 +103,9 @@ pub(super) enum Entry {
         #[serde(with = "humantime_serde")]
         error: Option<Duration>,
     },
+    /// A worker has died, and the last line that it wrote has this line's time. It is in a file of its own, and shows that a copy
+    /// of the worker's file was not taken too early.
+    Died,
     /// Nothing is missing before this.
     Alive,
 }

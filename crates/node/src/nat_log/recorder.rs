@@ -24,6 +24,7 @@ use ferry_wire::{Epoch, Identity, SlotId, Time, WorkerId};
 use tracing::error;
 
 use super::forwards::Forwards;
+use super::listing::Listing;
 use super::scribe::Scribe;
 use super::spool::{self, Spool};
 use super::troubles::Troubles;
@@ -42,9 +43,6 @@ const RECOVER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// If a worker dies, about this much of its end is unknown.
 const ALIVE_EVERY: Duration = Duration::from_millis(100);
 const LIST_SLOTS_EVERY: Duration = Duration::from_secs(60);
-const LIST_FLOWS_EVERY: Duration = Duration::from_hours(1);
-/// A step lists up to 512 flows, so a listing takes a small share of the queue and of the worker's time.
-const LISTING_STEP_EVERY: Duration = Duration::from_millis(100);
 /// How long a worker that exits waits for its disk. It has no flows by then, and the units allow five minutes.
 const FAREWELL: Duration = Duration::from_mins(2);
 
@@ -68,8 +66,7 @@ pub struct Recorder {
     lost: u64,
     alive_at: Time,
     list_at: Time,
-    /// None before the first turn.
-    listing: Option<Listing>,
+    listing: Listing,
     /// How many entries it has queued.
     queued: u64,
     /// Whether every line is on the disk before its flow's first packet leaves, as the log is to say.
@@ -81,23 +78,6 @@ pub struct Recorder {
     scribe: Option<Thread>,
     /// The scribe drops the other end when it is done.
     farewell: Option<Receiver<()>>,
-}
-
-/// The listing of open flows that is under way, or else the next one.
-#[derive(Clone, Copy)]
-struct Listing {
-    begins_at: Time,
-    step_at: Time,
-    /// Where it goes on: in this slot if the worker has it, and otherwise at the start of the next.
-    slot: SlotId,
-    from: u32,
-}
-
-impl Listing {
-    fn after(last: Time) -> Self {
-        let begins_at = last + LIST_FLOWS_EVERY;
-        Self { begins_at, step_at: begins_at, slot: SlotId(0), from: 0 }
-    }
 }
 
 impl Recorder {
@@ -153,7 +133,7 @@ impl Recorder {
             lost: 0,
             alive_at: Time::ZERO,
             list_at: Time::ZERO,
-            listing: None,
+            listing: Listing::default(),
             queued: 0,
             precedes_packets: false,
             unsynced: VecDeque::new(),
@@ -255,18 +235,13 @@ impl Recorder {
 
     /// Goes on with the hourly listing of open flows, if a `step` is due. The turn must have been recorded.
     pub fn list_flows(&mut self, now: Time, step: impl FnOnce(SlotId, u32) -> (Vec<Ends>, Option<u32>)) {
-        let listing = self.listing.get_or_insert_with(|| Listing::after(now));
-        if now < listing.step_at || now >= self.leased_until || self.lost > 0 || !self.backlog.is_empty() {
-            return;
+        if now < self.leased_until
+            && self.lost == 0
+            && self.backlog.is_empty()
+            && let Some((slot, flows)) = self.listing.step(now, step)
+        {
+            flows.into_iter().for_each(|flow| self.send(now, Entry::StillOpen { slot, flow }));
         }
-        let Some(&slot) = self.slots.range(listing.slot..).next() else {
-            *listing = Listing::after(listing.begins_at);
-            return;
-        };
-        let (flows, next) = step(slot, if slot == listing.slot { listing.from } else { 0 });
-        (listing.slot, listing.from) = next.map_or((SlotId(slot.0 + 1), 0), |from| (slot, from));
-        listing.step_at = now + LISTING_STEP_EVERY;
-        flows.into_iter().for_each(|flow| self.send(now, Entry::StillOpen { slot, flow }));
     }
 
     fn follow(&mut self, at: Time, event: &Event) {
@@ -279,6 +254,7 @@ impl Recorder {
             Event::Fenced => self.end_life(at),
             Event::Serving { epoch, ref slots, inherited } => {
                 self.slots.extend(slots);
+                self.listing.add(at, slots, inherited);
                 self.forwards.repeat(slots);
                 self.send(
                     at,
@@ -290,6 +266,7 @@ impl Recorder {
             Event::Released { epoch } => {
                 let slots = self.held.remove(&epoch).unwrap_or_default();
                 slots.iter().for_each(|slot| _ = self.slots.remove(slot));
+                self.listing.remove(&slots);
                 self.send(at, Entry::Released { identity: self.identity, epoch, slots });
             }
             _ => {}
@@ -311,7 +288,7 @@ impl Recorder {
             );
             self.enqueue(at, Entry::Fenced { slots });
         }
-        (self.held, self.unleased) = Default::default();
+        (self.held, self.unleased, self.listing) = Default::default();
         (self.leased_until, self.alive_at, self.list_at) = (Time::ZERO, Time::ZERO, Time::ZERO);
     }
 

@@ -34,7 +34,10 @@ pub fn recover(dir: &Path, ending: Option<u32>) -> io::Result<()> {
             };
             let segments = own_files(stem)?.into_iter().map(|(_, it)| it).filter(|it| *it != path);
             let segments = Vec::from_iter(segments);
-            write_file(dir, worker, &unwritten_lines(&segments, Progress::read(&head)?)?)?;
+            let (written, last_line) = Progress::read(&head)?;
+            let mut lines = unwritten_lines(&segments, written)?;
+            lines.extend(last_line.map(|time| Line { time, entry: Entry::Died }));
+            write_file(dir, worker, &lines)?;
             segments.iter().chain([&path]).try_for_each(fs::remove_file)
         };
         outcome = outcome.and(recover_one());

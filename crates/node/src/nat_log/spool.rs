@@ -4,14 +4,14 @@
 //! worker is killed, another process [recovers](super::recovery) what its scribe had not written.
 //!
 //! A spool is a head and a row of segments. The head is locked for as long as the worker lives, and says how many entries
-//! the scribe has written. A segment has a [`Record`] on each line, and is deleted once all of those are on the disk.
+//! the scribe has written, and the time of its last line. A segment has a [`Record`] on each line, and is deleted once all of those are on the disk.
 
 use std::collections::VecDeque;
 use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use ferry_wire::{Identity, Time, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -136,12 +136,17 @@ impl Spool {
 
 impl Progress {
     /// The kernel has so many entries for the log's files. If this fails, some lines may be recovered needlessly.
-    pub fn set(&self, written: u64) {
-        self.0.write_all_at(&written.to_le_bytes(), 0).ok();
+    pub fn set(&self, written: u64, last_line: SystemTime) {
+        let nanos = last_line.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_nanos() as u64;
+        self.0.write_all_at([written, nanos].map(u64::to_le_bytes).as_flattened(), 0).ok();
     }
 
-    pub fn read(head: &File) -> io::Result<u64> {
-        let mut written = [0; 8];
-        head.read_exact_at(&mut written, 0).map(|()| u64::from_le_bytes(written))
+    pub fn read(head: &File) -> io::Result<(u64, Option<SystemTime>)> {
+        let number = |at| {
+            let mut bytes = [0; 8];
+            head.read_exact_at(&mut bytes, at).map(|()| u64::from_le_bytes(bytes))
+        };
+        let last_line = number(8).ok().filter(|&nanos| nanos > 0);
+        Ok((number(0)?, last_line.map(|nanos| SystemTime::UNIX_EPOCH + Duration::from_nanos(nanos))))
     }
 }

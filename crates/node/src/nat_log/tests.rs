@@ -76,6 +76,11 @@ fn file(entries: &[(u64, Entry)]) -> String {
     String::from_utf8(text).unwrap()
 }
 
+/// What is recovered of a dead worker whose last line had this time.
+fn died(at: u64) -> String {
+    file(&[(at, Entry::Died)])
+}
+
 /// With the reader's word that every clock was right.
 fn ask(files: &[&String], at: u64) -> String {
     ask_assuming(Some(Duration::ZERO), files, at)
@@ -125,11 +130,13 @@ fn a_port_is_followed_through_a_move_unless_a_log_is_missing() {
 
 #[test]
 fn a_death_ends_a_holding_and_what_was_not_written_is_a_gap() {
-    let dead = file(&[(1, took(1, true)), (10, opened(1)), (20, Entry::Alive)]) + r#"{"time":"19"#;
+    let whole = file(&[(1, took(1, true)), (10, opened(1)), (20, Entry::Alive)]);
+    let dead = whole.clone() + r#"{"time":"19"#;
     let successor = file(&[(25, took(2, true)), (40, opened(2)), (99, Entry::Alive)]);
     assert_eq!(ask(&[&dead, &successor], 15), "1 10..25 OwnerDied");
     assert_eq!(ask(&[&dead, &successor], 23), "1 10..25 OwnerDied, gap 20..23");
-    assert_eq!(ask(&[&dead, &successor], 30), "nobody or 1");
+    assert_eq!(ask(&[&dead, &successor], 30), "nobody or 1, gap 20..25");
+    assert_eq!(ask(&[&whole, &died(20), &successor], 30), "nobody or 1");
 
     let frozen = file(&[(1, took(1, true)), (10, opened(1)), (50, freed(1)), (50, has(&[], 0))]);
     assert_eq!(ask(&[&frozen, &successor], 60), "2 40.. Unknown or 1");
@@ -145,7 +152,7 @@ fn a_dead_owners_flow_is_named_too_for_two_minutes_or_until_that_owner_has_woken
     ];
     let (killed, frozen) = (recorded(&turns[..2]), recorded(&turns));
     for (owner, last) in [(&killed, 144), (&frozen, 500)] {
-        assert_eq!(ask(&[owner, &successor], last), "2 26.. Unknown or 1");
+        assert_eq!(ask(&[owner, &died(10), &successor], last), "2 26.. Unknown or 1");
         assert_eq!(ask(&[owner, &successor], last + 1), "2 26.. Unknown");
     }
 }
@@ -474,7 +481,8 @@ fn a_successor_that_wakes_too_late_does_not_empty_the_slot() {
     let frozen =
         recorded(&[(1, &[leased(20)], None), (50, &[inherited(2)], None), (51, &[Event::Fenced], None)]);
     let next_successor = file(&[(25, took(3, true)), (40, opened(2)), (99, Entry::Alive)]);
-    assert_eq!(ask(&[&frozen, &next_successor], 60), "2 40.. Unknown");
+    let first = file(&[(1, took(1, true)), (20, Entry::Alive)]);
+    assert_eq!(ask(&[&first, &died(20), &frozen, &next_successor], 60), "2 40.. Unknown");
 }
 
 #[test]
@@ -605,15 +613,15 @@ fn a_listing_that_seems_to_precede_its_opening_vouches_for_no_earlier_time() {
 fn a_successors_answer_is_not_certain_while_a_pruned_flow_may_still_have_packets() {
     let successor = file(&[(1000, took(3, true)), (1010, opened(2)), (2000, Entry::Alive)]);
     let dead = |entry| file(&[(900, has(&[SLOT], 0)), (950, entry), (997, Entry::Alive)]);
-    assert_eq!(ask(&[&dead(still_open(1)), &successor], 1020), "2 1010.. Unknown or 1");
-    assert_eq!(ask(&[&dead(Entry::Alive), &successor], 1020), "2 1010.. Unknown, gap 0..900");
-    assert_eq!(ask(&[&successor], 1005), "nobody, gap 0..879");
+    assert_eq!(ask(&[&dead(still_open(1)), &died(997), &successor], 1020), "2 1010.. Unknown or 1");
+    assert_eq!(ask(&[&dead(Entry::Alive), &died(997), &successor], 1020), "2 1010.. Unknown, gap 0..900");
+    assert_eq!(ask(&[&successor], 1005), "nobody, gap 0..1000");
     assert_eq!(ask(&[&successor], 1120), "2 1010.. Unknown");
 
     // The dead owner's file is deleted before that of the worker which gave it the slot.
     let first_owner = |entry| file(&[(1, took(1, true)), (990, entry)]);
     assert_eq!(ask(&[&first_owner(released(2)), &successor], 1005), "nobody, gap 990..1000");
-    assert_eq!(ask(&[&first_owner(Entry::Alive), &successor], 1005), "nobody");
+    assert_eq!(ask(&[&first_owner(Entry::Alive), &died(990), &successor], 1005), "nobody");
 }
 
 #[test]
@@ -634,6 +642,18 @@ fn every_open_flow_is_listed_once_an_hour_a_step_at_a_time() {
     let hour = |start| [(start, 2, 0), (start + 1, 2, 16), (start + 2, 5, 0), (start + 3, 5, 16)];
     // In the third hour it has no lease.
     assert_eq!(Vec::from_iter(listed), [hour(3600), hour(7200)].concat());
+}
+
+/// No worker has the slot for as long as an hour.
+#[test]
+fn a_flow_is_listed_by_each_worker_that_a_move_brings_it_to() {
+    let (queue, entries) = mpsc::sync_channel(100);
+    let mut recorder = Recorder::new(queue, Arc::default());
+    let serving = Event::Serving { epoch: Epoch(2), slots: vec![SLOT], inherited: false };
+    recorder.record(at(0), &[(at(0), leased(9000)), (at(0), serving)], [].into_iter(), 1);
+    (0..3000).for_each(|now| recorder.list_flows(at(now), |_, _| (vec![flow(1)], None)));
+    let listed = entries.try_iter().filter(|(_, entry)| *entry == still_open(1));
+    assert_eq!(Vec::from_iter(listed.map(|(time, _)| time)), [at(30)]);
 }
 
 fn last_byte(end: std::net::SocketAddr) -> u8 {
@@ -681,6 +701,15 @@ fn a_forwarded_port_is_never_said_to_be_nobodys_and_its_hosts_are_named() {
     assert_eq!(ask(&dir, 600), (vec![(1, None)], false));
     fs::remove_file(dir.path().join("old.jsonl")).unwrap();
     assert_eq!([3200, 8000].map(|at| ask(&dir, at)), [(); 2].map(|()| (vec![(1, None)], false)));
+}
+
+/// The line about the forward's beginning may be in a file that has been deleted, and the next hourly one is far off.
+#[test]
+fn a_slots_new_owner_repeats_its_forwards_at_once() {
+    let dir = forwarded_to(&[&[1]], 3100);
+    fs::remove_file(dir.path().join("old.jsonl")).unwrap();
+    let history = History::read(dir.path(), PORT.parse().unwrap(), Some(Duration::ZERO)).unwrap();
+    assert_eq!(history.forwarded.keys().next(), Some(&second(3100)));
 }
 
 #[test]

@@ -229,17 +229,19 @@ impl History {
         (time < listed && !is_opened && self.holding_at(time).is_some()).then_some(listed)
     }
 
-    /// What the logs lack to show which flow died with the slot's owner. That owner's last moments are always missing. They
-    /// do not count if its new flows waited for their lines, since one that opened then has sent nothing.
+    /// What the logs lack to show which flow died with the slot's owner. A file that ends before the failover may be a copy that
+    /// was taken too early. So the time between is a gap, unless some line says that the owner's life or its file ended there.
     fn gaps_before_death(&self, slot: &SlotHistory, succeeded: SystemTime) -> Vec<Gap> {
         let before = Window::instant(succeeded - Duration::from_nanos(1));
         let ends = slot.covered.iter().filter(|&&(from, _)| from < succeeded).map(|&(_, until)| until);
-        let died = match ends.max() {
-            Some(end) if succeeded < end || slot.left_the_logs_at(end) || slot.loose_ends.contains(&end) => {
-                succeeded
-            }
-            end => before.widened(DOUBT).from.max(end.unwrap_or(SystemTime::UNIX_EPOCH)),
+        let is_last = |&end: &SystemTime| {
+            slot.unaware.iter().any(|&(lease_ended, _)| lease_ended == end)
+                || slot
+                    .file_ends
+                    .iter()
+                    .any(|(at, last_line)| *at == end && self.last_lines.contains(last_line))
         };
+        let died = ends.max().filter(is_last).map_or(succeeded, |end| end.min(succeeded));
         slot.gaps(slot.known_at(self.last_known(before), before.from), died)
     }
 

@@ -21,7 +21,7 @@ fn spooled(dir: &Path, entries: &[Entry], written: u64) -> Spool {
         spool.add(number, Identity::at_founding(7), crate::sys::now(), entry);
         spool.commit(written.min(number)).unwrap();
     }
-    progress.set(written);
+    progress.set(written, SystemTime::UNIX_EPOCH);
     spool
 }
 
@@ -127,4 +127,30 @@ fn whatever_a_power_cut_takes_makes_no_answer_certain_and_wrong() {
             }
         }
     }
+}
+
+#[test]
+fn only_a_copy_that_has_a_dead_workers_last_line_shows_that_no_flow_died_with_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let (spool, progress) = Spool::create(dir.path(), Default::default()).unwrap();
+    let mut scribe = Scribe::new(dir.path(), Arc::default()).unwrap();
+    (scribe.clocks, scribe.progress) = ((second(0), at(0)), Some(progress));
+    let elsewhere =
+        Entry::Opened { slot: SLOT, flow: Ends { mapping: "203.0.113.1:9".parse().unwrap(), ..flow(9) } };
+    let mut copies = Vec::new();
+    for (now, entry) in
+        [(0, has(&[], 0)), (1, took(1, true)), (95, Entry::Alive), (96, Entry::Alive), (97, elsewhere)]
+    {
+        scribe.write((second(now), at(now)), at(now), entry);
+        scribe.flush(false);
+        copies.push(all_text(dir.path()));
+    }
+    drop((spool, scribe));
+    fs::read_dir(dir.path()).unwrap().for_each(|it| fs::remove_file(it.unwrap().path()).unwrap());
+    recover_own(dir.path()).unwrap();
+    let (recovered, successor) = (all_text(dir.path()), file(&[(100, took(2, true)), (999, Entry::Alive)]));
+    let said = [2, 3, 4].map(|copy| ask(&[&copies[copy], &recovered, &successor], 105));
+    assert_eq!(said, ["nobody, gap 95..100", "nobody, gap 96..100", "nobody"]);
+    assert_eq!(ask(&[&copies[4], &successor], 105), "nobody, gap 96..100", "as after a power cut");
+    assert_eq!(ask(&[&copies[2], &successor], 220), "nobody");
 }

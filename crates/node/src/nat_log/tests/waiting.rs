@@ -113,8 +113,8 @@ fn only_a_log_that_flows_waited_for_shows_that_none_died_unseen_with_its_owner()
         let has = Entry::Has { identity: None, slots: vec![SLOT], of: 1, lost: 0, precedes_packets };
         file(&[(1, took(1, true)), (60, has), (96, Entry::Alive)])
     };
-    assert_eq!(ask(&[&dead(true), &successor], 110), "2 101.. Unknown");
-    assert_eq!(ask(&[&dead(false), &successor], 110), "2 101.. Unknown, gap 96..100");
+    assert_eq!(ask(&[&dead(true), &died(96), &successor], 110), "2 101.. Unknown");
+    assert_eq!(ask(&[&dead(false), &died(96), &successor], 110), "2 101.. Unknown, gap 96..100");
     assert_eq!(ask(&[&dead(false), &successor], 300), "2 101.. Unknown");
     // The file may be a copy that was taken too early.
     assert_eq!(ask(&[&dead(true), &successor], 98), "nobody, gap 96..98");
