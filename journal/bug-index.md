@@ -148,6 +148,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [shared-user](bugs/shared-user.md): on the runbook's hosts, a switch can read the coordinator's and the log's keys
 - [slow-kill](bugs/slow-kill.md): with a slow log, `ferry flow kill` ended nothing
 - [unconfirmed-in-force](bugs/unconfirmed-in-force.md): a change was called in force while the nodes of a lost log ignored it
+- [traffic-vip-form](bugs/traffic-vip-form.md): `ferry traffic --vip` rejected the form that it prints
 
 ## Configuration
 
@@ -208,6 +209,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Formats and upgrades
 
+- [new-vni-zeroes-bill](bugs/new-vni-zeroes-bill.md): a tenant lost its totals with a new VNI
 - [unmended-in-format-7](bugs/unmended-in-format-7.md): several fixes that keep customers apart need the new build or format 8
 
 ## Keys and trust
@@ -301,6 +303,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-silences-hop](bugs/backlog-silences-hop.md): a worker's own backlog makes a healthy next hop silent, and its flows are reordered
 - [backlog-to-dead-hop](bugs/backlog-to-dead-hop.md): after a short cut, packets go to a next hop that is known to be dead
 - [bundle-downgrade](bugs/bundle-downgrade.md) (**open**): a next hop that goes back to bundles of version 1 loses a second of packets
+- [billed-unsent](bugs/billed-unsent.md): packets that never left were billed
 - [dead-hop](bugs/dead-hop.md): flows leave a dead next hop after more than 1.5 s
 - [egress-drops](bugs/egress-drops.md): a worker drops the tier's own bursts on a link that has room for them
 - [full-link-blocks-drain](bugs/full-link-blocks-drain.md): traffic that fills a slow link keeps an instance from draining
@@ -434,6 +437,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stalled-stream](bugs/stalled-stream.md): after a switch has stalled, a server's stream reaches another tenant
 - [stray-after-move](bugs/stray-after-move.md): Long after a failover, a stray that followed a move barred its server
 - [stream-after-query](bugs/stream-after-query.md): a server that streamed after a lookup had ended reached the port's next tenant
+- [trace-port-53](bugs/trace-port-53.md): `ferry trace` denied an open flow at port 53 or 123
 - [two-dns-vips](bugs/two-dns-vips.md): Tenants' lookups at a DNS VIP are refused if another VIP shares its backend
 - [udp-after-death](bugs/udp-after-death.md) (**limit**): after a death, a tier with room refuses new UDP
 - [unexplained-mappings](bugs/unexplained-mappings.md) (**open**): two checks saw mappings that they could not account for
@@ -511,6 +515,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forced-route-takeover](bugs/forced-route-takeover.md): a named tenant's flows were not ended when a route in `edge.routes` took its hosts
 - [forged-too-big](bugs/forged-too-big.md) (**open**): one tenant can lower a server's path MTU for all who share its public address
 - [fullest-own-address](bugs/fullest-own-address.md): the fullest slot's figure is too low for a tenant with addresses of its own
+- [misleading-page](bugs/misleading-page.md): the page and the status showed figures that were old, low or misleading
 - [neighbour-unpairs](bugs/neighbour-unpairs.md): hosts changed their public address when other addresses came or went
 - [one-tenant-wears-out-server](bugs/one-tenant-wears-out-server.md): one tenant could keep all others from a server
 - [quota-ratchet](bugs/quota-ratchet.md): each rescale let a tenant at its quota take more ports
@@ -524,11 +529,14 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## The NAT log
 
 - [billed-before-logged](bugs/billed-before-logged.md): a tenant was billed for packets that waited for the NAT log and never left
+- [frozen-unlogged](bugs/frozen-unlogged.md): queries left after a freeze with their flows over, and the answers went to other clients
 - [lost-found](bugs/lost-found.md): one unreadable folder stops `ferry prune` and `ferry who`
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**requirement**): an upgraded instance refuses new flows while its NAT log's disk stalls
 - [nat-log-outage](bugs/nat-log-outage.md): a power cut or a very long stall loses NAT log lines
 - [nat-log-sync](bugs/nat-log-sync.md): the NAT log repeats a failed sync as if that saved the data
+- [no-hourly-line](bugs/no-hourly-line.md): flows got no hourly line if their instances restarted more often than that
 - [sigterm-full-disk](bugs/sigterm-full-disk.md): an instance that exits drops its unwritten NAT log in silence
+- [stall-never-ends](bugs/stall-never-ends.md): a NAT log on a slow disk never came back from a stall
 - [stranded-spool](bugs/stranded-spool.md): a killed instance's last NAT log lines stay in memory
 - [tenant-fills-nat-log](bugs/tenant-fills-nat-log.md) (**open**): one host can fill the NAT log's disk, and so get everybody refused
 - [unlinked-log](bugs/unlinked-log.md): a worker goes on writing to a NAT log that has been deleted
@@ -540,10 +548,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [who-forward-never-ends](bugs/who-forward-never-ends.md): `ferry who` names a forward that a restore has ended
 - [who-forward](bugs/who-forward.md): `ferry who` and `ferry flow` say that nobody has a forwarded port
 - [who-neighbour](bugs/who-neighbour.md): another tier's restore makes `ferry who` say that nobody had a live flow's port
+- [who-nobody-yet-sent](bugs/who-nobody-yet-sent.md): a packet left from a port that the NAT log called free
 - [who-old-forward](bugs/who-old-forward.md): after an upgrade, `ferry who` says that nobody had an older forward
 - [who-old-tiers](bugs/who-old-tiers.md) (**open**): old NAT logs of two tiers in one folder can mislead `ferry who`
 - [who-pruned](bugs/who-pruned.md): once a long flow's opening is pruned, `ferry who` cannot name it, and may be falsely certain
 - [who-refounded](bugs/who-refounded.md): `ferry who` is certain and wrong on the logs of a tier that was founded again
+- [who-short-dead-file](bugs/who-short-dead-file.md): `ferry who` took a short copy of a dead instance's file for the whole
 - [who-short-gzip](bugs/who-short-gzip.md): one compressed file that is cut short keeps `ferry who` from answering
 - [who-two-tiers](bugs/who-two-tiers.md): `ferry who` mixes up the logs of two tiers
 - [who-unnamed-port](bugs/who-unnamed-port.md): another tier's logs make `ferry who` say that nobody had a port whose own file is missing
@@ -649,14 +659,18 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
+- [crash-loses-counts](bugs/crash-loses-counts.md) (**limit**): a node's last counts die with it
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
+- [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
 - [stopped-switch-routed](bugs/stopped-switch-routed.md) (**requirement**): flows end if the router keeps sending to a switch that has stopped
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
+- [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
+- [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals

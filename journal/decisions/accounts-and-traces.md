@@ -12,6 +12,13 @@ An operator could not bill a tenant, find a heavy one, or say why one connection
 
 The key is the flow's inside network and, chosen without a branch, its VIP. So a packet of a tenant's VIP takes one lookup, and is put in both accounts when the worker reports.
 
+## When a packet is counted
+| option | why or why not |
+| --- | --- |
+| When it is translated, taking the count back wherever it is then dropped | It was so at first, and [most such places were forgotten](../bugs/billed-unsent.md). A socket's queue keeps a packet for seconds, so a count that had been reported would have had to fall. |
+| When the kernel takes it, by reading the datagram again | An outbound packet no longer shows its tenant, and it would take a second lookup of its flow. |
+| **When the kernel takes it, by a note of 16 bytes that goes with it** | The same one lookup, later. A bundle has a list of notes beside it. |
+
 ## How the totals last
 | option | why or why not |
 | --- | --- |

@@ -1,5 +1,9 @@
-//! Counts the packets and bytes that flows carry, by tenant and VIP, and says whose any other packet is.
+//! Counts the packets and bytes that leave, by tenant and VIP, and says whose any other packet is.
+//!
+//! To translate a packet counts nothing. It yields a [`Charge`], which goes with the packet as far as the socket. So a packet
+//! that is dropped on the way, for whatever reason, is never billed.
 
+use std::hash::BuildHasher;
 use std::hint::select_unpredictable;
 use std::net::{SocketAddr, SocketAddrV4};
 
@@ -7,6 +11,7 @@ use ferry_wire::packet::{Protocol, ip};
 use ferry_wire::traffic::{Account, Ledger, Volume};
 use ferry_wire::{Network, Side};
 use foldhash::HashMap;
+use foldhash::quality::FixedState;
 
 use crate::Policy;
 use crate::aliases::Aliases;
@@ -16,56 +21,104 @@ use crate::record::Flow;
 /// Outbound, and inbound.
 type Volumes = [Volume; 2];
 
-/// One worker's counts since they were last taken. A packet takes one lookup, and no branch on its kind or direction.
+/// Tells the [digest](digest()) of an IPv6 VIP from a [packed](pack) IPv4 one.
+const IPV6: u64 = 1 << 63;
+
+/// What one translated packet adds to its accounts, if it leaves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Charge {
+    /// [Packed](pack), or a [digest](digest()), or 0 for none.
+    vip: u64,
+    inside: Network,
+    /// Twice its size, and one more if it came from the outside.
+    bytes_and_way: u32,
+}
+
+impl Default for Charge {
+    fn default() -> Self {
+        Self::outbound(Network::OUTSIDE, 0)
+    }
+}
+
+impl Charge {
+    /// For a packet of so many bytes that a NAT flow takes from this network to the outside.
+    pub fn outbound(from: Network, bytes: usize) -> Self {
+        Self::new(0, from, Way::FromTenant, bytes)
+    }
+
+    /// It takes no branch on the flow's kind or direction.
+    #[inline(always)]
+    pub(crate) fn of_ipv4(flow: &Flow, way: Way, bytes: usize) -> Self {
+        let vip = select_unpredictable(flow.kind.is_nat(), 0, pack(flow.server(), flow.kind));
+        Self::new(vip, flow.inside(), way, bytes)
+    }
+
+    pub(crate) fn of(flow: &Flow, aliases: &Aliases, way: Way, bytes: usize) -> Self {
+        if !flow.is_ipv6() {
+            return Self::of_ipv4(flow, way, bytes);
+        }
+        Self::new(digest(aliases.real(flow.server()), flow.kind.protocol()), flow.inside(), way, bytes)
+    }
+
+    #[inline(always)]
+    fn new(vip: u64, inside: Network, way: Way, bytes: usize) -> Self {
+        Self { vip, inside, bytes_and_way: (bytes as u32) << 1 | u32::from(way.entry() == Side::Outside) }
+    }
+
+    #[inline(always)]
+    fn add_to(self, volumes: &mut Volumes) {
+        let volume = Volume { packets: 1, bytes: (self.bytes_and_way >> 1).into() };
+        volumes[self.bytes_and_way as usize & 1].add(volume);
+    }
+}
+
+/// One worker's counts since they were last taken. A packet takes one lookup.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Meter {
-    /// By the inside network, and the [packed](pack) VIP or 0.
-    ipv4: HashMap<(u32, u64), Volumes>,
-    ipv6: HashMap<(Network, SocketAddr, Protocol), Volumes>,
+    volumes: HashMap<(Network, u64), Volumes>,
+    /// By their [digests](digest()).
+    ipv6_vips: HashMap<u64, (SocketAddr, Protocol)>,
 }
 
 impl Meter {
-    /// For an IPv4 packet of so many bytes.
-    #[inline(always)]
-    pub(crate) fn count_ipv4(&mut self, flow: &Flow, way: Way, bytes: usize) {
-        let vip = select_unpredictable(flow.kind.is_nat(), 0, pack(flow.server(), flow.kind));
-        let key = (flow.inside().0, vip);
-        match self.ipv4.get_mut(&key) {
-            Some(volumes) => add(volumes, way, bytes),
-            None => self.count_first(key, way, bytes),
+    /// For packets that have left.
+    #[inline]
+    pub fn count(&mut self, charges: &[Charge]) {
+        for &charge in charges {
+            match self.volumes.get_mut(&(charge.inside, charge.vip)) {
+                Some(volumes) => charge.add_to(volumes),
+                None => self.count_first(charge),
+            }
         }
     }
 
     #[cold]
-    fn count_first(&mut self, key: (u32, u64), way: Way, bytes: usize) {
-        add(self.ipv4.entry(key).or_default(), way, bytes);
+    fn count_first(&mut self, charge: Charge) {
+        charge.add_to(self.volumes.entry((charge.inside, charge.vip)).or_default());
     }
 
-    pub(crate) fn count(&mut self, flow: &Flow, aliases: &Aliases, way: Way, bytes: usize) {
-        if !flow.is_ipv6() {
-            return self.count_ipv4(flow, way, bytes);
-        }
-        let key = (flow.inside(), aliases.real(flow.server()), flow.kind.protocol());
-        add(self.ipv6.entry(key).or_default(), way, bytes);
+    /// Learns which VIPs there are.
+    pub fn note_vips(&mut self, vips: impl Iterator<Item = (SocketAddr, Protocol)>) {
+        let ipv6 = vips.filter(|(address, _)| address.is_ipv6());
+        self.ipv6_vips = ipv6.map(|vip @ (address, protocol)| (digest(address, protocol), vip)).collect();
+    }
+
+    pub fn owners_of(&self, Charge { vip, inside, .. }: Charge) -> Owners {
+        let vip = if vip & IPV6 == 0 { unpack(vip) } else { self.ipv6_vips.get(&vip).copied() };
+        Owners::new(Some(inside), vip)
     }
 
     /// Moves its counts to the ledger.
     pub fn empty_into(&mut self, ledger: &mut Ledger) {
-        let ipv4 = self.ipv4.drain().map(|((inside, vip), volumes)| (Network(inside), unpack(vip), volumes));
-        let ipv6 = self.ipv6.drain().map(|((inside, vip, of), volumes)| (inside, Some((vip, of)), volumes));
-        for (inside, vip, [outbound, inbound]) in ipv4.chain(ipv6) {
-            for account in Owners::new(Some(inside), vip).accounts() {
+        for (&(inside, vip), &[outbound, inbound]) in &self.volumes {
+            for account in self.owners_of(Charge { vip, inside, bytes_and_way: 0 }).accounts() {
                 let counts = ledger.of(account);
                 counts.outbound.add(outbound);
                 counts.inbound.add(inbound);
             }
         }
+        self.volumes.clear();
     }
-}
-
-#[inline(always)]
-fn add(volumes: &mut Volumes, way: Way, bytes: usize) {
-    volumes[usize::from(way.entry() == Side::Outside)].add(Volume { packets: 1, bytes: bytes as u64 });
 }
 
 /// It is never 0, since no balanced kind is.
@@ -77,6 +130,11 @@ fn pack(vip: SocketAddrV4, kind: Kind) -> u64 {
 fn unpack(vip: u64) -> Option<(SocketAddr, Protocol)> {
     let protocol = if vip >> 48 == Kind::BalancedTcp as u64 { Protocol::Tcp } else { Protocol::Udp };
     (vip != 0).then(|| (((vip as u32).to_ne_bytes(), (vip >> 32) as u16).into(), protocol))
+}
+
+/// An IPv6 VIP would more than double the size of every charge.
+fn digest(vip: SocketAddr, protocol: Protocol) -> u64 {
+    FixedState::default().hash_one((vip.ip(), vip.port(), protocol)) | IPV6
 }
 
 /// The tenant and the VIP that a packet belongs to.

@@ -3,12 +3,14 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_flows::{Owners, Policy, ends_of};
+use ferry_flows::{Charge, Meter, Owners, Policy, ends_of};
+use ferry_wire::format::FORMAT_10;
 use ferry_wire::message::News;
 use ferry_wire::packet::Protocol;
-use ferry_wire::table::RoutingTable;
-use ferry_wire::traffic::{Account, BatchId, Discarded, Ledger, Report};
-use ferry_wire::{Identity, Incarnation, Network, Time};
+use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::tenant::Tenants;
+use ferry_wire::traffic::{Account, BatchId, Discarded, Ledger, Report, VipOwners};
+use ferry_wire::{Identity, Incarnation, Network, TenantId, Time};
 use foldhash::HashMap;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -20,7 +22,10 @@ const MOST_SAMPLES: usize = 256;
 
 #[derive(Default)]
 pub struct Accounting {
-    life: Option<(Identity, Incarnation)>,
+    /// What its counts are filed under.
+    followed: Option<Followed>,
+    vips: VipOwners,
+    meter: Meter,
     /// What is in no batch yet.
     pub open: Ledger,
     discards: HashMap<(Owners, &'static str), u64>,
@@ -30,7 +35,36 @@ pub struct Accounting {
     report_at: Time,
 }
 
+/// As of the last table that a node has followed.
+struct Followed {
+    identity: Identity,
+    life: Incarnation,
+    format: u8,
+    configured: Version,
+    tenants: Tenants,
+}
+
 impl Accounting {
+    /// Bills packets that the host has taken.
+    #[inline]
+    pub fn handle_sent(&mut self, charges: &[Charge]) {
+        self.meter.count(charges);
+    }
+
+    /// Notes translated packets that were dropped while they waited to leave.
+    #[cold]
+    pub fn handle_unsent(&mut self, charges: &[Charge], reason: &'static str) {
+        for &charge in charges {
+            self.discard_of(self.meter.owners_of(charge), None, reason, false);
+        }
+    }
+
+    /// Like [`Self::discard`], for a packet that has been translated.
+    #[cold]
+    pub fn discard_translated(&mut self, charge: Charge, packet: &[u8], reason: &'static str, refused: bool) {
+        self.discard_of(self.meter.owners_of(charge), ends_of(packet), reason, refused);
+    }
+
     /// Notes a packet that came from this network, and goes no further. If it was `refused`, its sender has been told.
     #[cold]
     pub fn discard(
@@ -67,46 +101,93 @@ impl Accounting {
         }
     }
 
-    /// For a chore that comes round several times a second. A node that has counted nothing says nothing.
-    /// `add_volumes` adds what the node has carried since the last call.
-    pub fn poll(
-        &mut self,
-        now: Time,
-        life: Incarnation,
-        table: &RoutingTable,
-        add_volumes: impl FnOnce(&mut Ledger),
-    ) -> Option<News> {
-        // The log no longer says which batches of an earlier life it has.
-        if self.life.replace((table.identity, life)).is_some_and(|earlier| earlier != (table.identity, life))
-        {
-            *self = Self { life: self.life, ..Self::default() };
+    /// Files what it has counted so far under the accounts of this table. Call it before any packet is counted by that.
+    pub fn follow(&mut self, life: Incarnation, table: &RoutingTable) {
+        let RoutingTable { identity, format, configured, ref config, .. } = *table;
+        let now = Followed { identity, life, format, configured, tenants: config.tenants.clone() };
+        let was = self.followed.replace(now);
+        if let Some(was) = &was {
+            if (was.identity, was.life) != (identity, life) {
+                self.begin_life(was, life, table);
+            } else if was.configured == configured {
+                return;
+            }
         }
+        if !self.vips.are_those_of(config) {
+            let ended = self.vips.lost_in(config);
+            if !ended.is_empty() {
+                self.refile(|account| (!ended.contains(&account)).then_some(account));
+            }
+            self.vips = VipOwners::of(config);
+            self.meter.note_vips(self.vips.all());
+        }
+    }
+
+    /// A node that is fenced, or whose log is restored, keeps what the log may lack.
+    fn begin_life(&mut self, was: &Followed, life: Incarnation, table: &RoutingTable) {
+        if was.identity.tier != table.identity.tier {
+            return self.refile(|_| None);
+        }
+        // A log of format 9 forgets which batches of an earlier life it has.
+        if was.format.min(table.format) < FORMAT_10 {
+            self.unlogged.clear();
+        }
+        // A restored log numbers lives from where its backup ends. So it has nothing of these, and could not put them in order.
+        for (_, ledger) in self.unlogged.extract_if(.., |((counted_in, _), _)| *counted_in >= life) {
+            self.open.add(&ledger);
+        }
+        // And it may have given a tenant's number to another.
+        if was.identity != table.identity {
+            let names = HashMap::from_iter(was.tenants.iter().map(|named| (named.id, &named.name)));
+            self.refile(|account| match account {
+                Account::Tenant(id) if id != TenantId::DEFAULT => {
+                    Some(Account::Tenant(table.config.tenants.get(names.get(&id)?)?.id))
+                }
+                other => Some(other),
+            });
+        }
+    }
+
+    /// Moves each account's counts to another, or drops them.
+    fn refile(&mut self, to: impl Fn(Account) -> Option<Account>) {
+        self.collect();
+        for ledger in self.unlogged.iter_mut().map(|(_, ledger)| ledger).chain([&mut self.open]) {
+            let old = std::mem::take(ledger);
+            ledger.add_under(&old, &to);
+        }
+        self.samples.retain(|&(account, _)| to(account) == Some(account));
+    }
+
+    /// For a chore that comes round several times a second. A node that has counted nothing says nothing.
+    pub fn poll(&mut self, now: Time, life: Incarnation, table: &RoutingTable) -> Option<News> {
+        self.follow(life, table);
         if now < self.report_at {
             return None;
         }
-        self.collect(add_volumes);
+        self.collect();
         // While the log takes nothing, the counts add up in one place.
         if self.unlogged.is_empty() {
             self.close_batch(life);
         }
         let accounts: usize = self.unlogged.iter().map(|(_, ledger)| ledger.0.len()).sum();
         self.report_at = now + REPORT_EVERY.max(GAP_PER_ACCOUNT * accounts as u32);
-        self.report()
+        self.report(table)
     }
 
     /// All that the log lacks, for a node that is about to exit.
-    pub fn last_report(&mut self, life: Incarnation, add_volumes: impl FnOnce(&mut Ledger)) -> Option<News> {
-        self.collect(add_volumes);
+    pub fn last_report(&mut self, life: Incarnation, table: &RoutingTable) -> Option<News> {
+        self.follow(life, table);
+        self.collect();
         self.close_batch(life);
-        self.report()
+        self.report(table)
     }
 
     pub fn handle_logged(&mut self, last: BatchId) {
         self.unlogged.retain(|&(batch, _)| batch > last);
     }
 
-    fn collect(&mut self, add_volumes: impl FnOnce(&mut Ledger)) {
-        add_volumes(&mut self.open);
+    fn collect(&mut self) {
+        self.meter.empty_into(&mut self.open);
         for ((owners, reason), packets) in self.discards.drain() {
             owners.accounts().for_each(|account| self.open.of(account).add_discarded(reason, packets));
         }
@@ -119,8 +200,10 @@ impl Accounting {
         }
     }
 
-    fn report(&mut self) -> Option<News> {
+    fn report(&mut self, table: &RoutingTable) -> Option<News> {
         let samples = std::mem::take(&mut self.samples);
-        (!self.unlogged.is_empty()).then(|| News::Traffic(Report { batches: self.unlogged.clone(), samples }))
+        let version = (table.format >= FORMAT_10).then_some(table.version);
+        (!self.unlogged.is_empty())
+            .then(|| News::Traffic(Report { batches: self.unlogged.clone(), samples, version }))
     }
 }

@@ -176,10 +176,19 @@ impl Found {
         }
     }
 
-    /// Unsolicited and malformed packets are no sign of trouble.
+    /// Unsolicited and malformed packets are no sign of trouble. A tenant at its quota is only a warning: the tier does as it was told.
     fn losses(&mut self, status: &Status) {
+        let (over_quota, others): (Vec<_>, Vec<_>) =
+            status.discarded.iter().filter(|it| !it.stray).partition(|it| it.reason.ends_with("_quota"));
+        if !over_quota.is_empty() {
+            let per_s: u64 = over_quota.iter().map(|it| it.per_s).sum();
+            self.warning(
+                "quota",
+                format!("tenants' quotas turn away {per_s} packets a second; `ferry tenant list` says whose"),
+            );
+        }
         let mut rates = BTreeMap::<_, u64>::new();
-        for discarded in status.discarded.iter().filter(|it| !it.stray) {
+        for discarded in others {
             let fate = match discarded.fate {
                 Fate::Shed => "shed",
                 Fate::Refused => "refused",

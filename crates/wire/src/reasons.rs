@@ -35,6 +35,9 @@ pub fn explain(reason: &str) -> Option<&'static str> {
         "quarantine" => {
             "its slot's last owner died, and this could be one of its flows; the client must try again"
         }
+        "full_link" => "the link to its next hop was full",
+        "send_error" => "the instance's host would not send it to its next hop",
+        "flow_ended" => "its flow ended while it waited for the NAT log",
         "rate_limited" => "it is a stray from outside, and too many of those have been answered lately",
         "rate_quota" => "the tenant has tried to open more than its max_new_flows_per_s",
         "route_removed" => "no route of its tenant leads back to the inside host",

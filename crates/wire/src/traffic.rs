@@ -3,14 +3,17 @@
 //! A node repeats each batch of its counts until the log has it, and the log keeps the number of each node's last batch.
 //! So each packet is counted once, whoever leads and wherever its slot has gone. All of this is since format 9.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::config::VipProtocol;
+use crate::format::is_default;
 use crate::packet::Protocol;
-use crate::{Incarnation, NodeId, TenantId};
+use crate::table::Version;
+use crate::{Config, Incarnation, NodeId, TenantId};
 
 /// Whose a packet is. One that passes through a tenant's VIP is in both accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -31,9 +34,9 @@ pub struct Volume {
 /// One account's counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Counts {
-    /// What was translated on its way from the outside.
+    /// What came from the outside, and has left the tier.
     pub inbound: Volume,
-    /// What was translated on its way to the outside.
+    /// What has left the tier for the outside.
     pub outbound: Volume,
     /// The new flows that a named tenant has been refused.
     pub refused_flows: u64,
@@ -55,6 +58,9 @@ pub struct Report {
     pub batches: Vec<(BatchId, Ledger)>,
     /// A few of the packets that it has discarded since its last report. They are not repeated.
     pub samples: Vec<(Account, Discarded)>,
+    /// Of the node's table. Its counts for a VIP are for whoever had the VIP then. Since format 10.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub version: Option<Version>,
 }
 
 /// Counts, and the last batch of each node that they include.
@@ -63,6 +69,19 @@ pub struct Totals {
     pub ledger: Ledger,
     pub last_batches: BTreeMap<NodeId, BatchId>,
 }
+
+/// What the log remembers of accounts that have changed, for the reports that were made before. Since format 10.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerAccounts {
+    /// Each number that a tenant has had, with the one that it has.
+    pub numbers: BTreeMap<TenantId, TenantId>,
+    /// The VIPs that were last removed or given to another tenant, oldest first, each with the version in which it was.
+    pub vips: VecDeque<(Account, Version)>,
+}
+
+/// The VIPs of a configuration, each with its tenant.
+#[derive(Clone, Debug, Default)]
+pub struct VipOwners(Vec<(SocketAddr, VipProtocol, Option<String>)>);
 
 /// A packet that went no further. An echo's identifier stands for the port of the end that asks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -128,7 +147,12 @@ impl Ledger {
     }
 
     pub fn add(&mut self, more: &Self) {
-        for (&account, more) in &more.0 {
+        self.add_under(more, Some);
+    }
+
+    /// Adds each account's counts to the one that `to` gives for it, if any.
+    pub fn add_under(&mut self, more: &Self, to: impl Fn(Account) -> Option<Account>) {
+        for (account, more) in more.0.iter().filter_map(|(&account, more)| Some((to(account)?, more))) {
             let counts = self.of(account);
             counts.inbound.add(more.inbound);
             counts.outbound.add(more.outbound);
@@ -145,6 +169,35 @@ impl Ledger {
 impl Totals {
     pub fn includes(&self, node: NodeId, batch: BatchId) -> bool {
         self.last_batches.get(&node).is_some_and(|&last| batch <= last)
+    }
+}
+
+impl VipOwners {
+    pub fn of(config: &Config) -> Self {
+        Self(config.vips.iter().map(|vip| (vip.address, vip.protocol, vip.tenant.clone())).collect())
+    }
+
+    pub fn are_those_of(&self, config: &Config) -> bool {
+        let theirs = config.vips.iter().map(|vip| (&vip.address, &vip.protocol, &vip.tenant));
+        self.0.iter().map(|(address, protocol, tenant)| (address, protocol, tenant)).eq(theirs)
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (SocketAddr, Protocol)> {
+        self.with_tenants().map(|(vip, _)| vip)
+    }
+
+    /// The accounts of those that this configuration lacks, or has for another tenant.
+    pub fn lost_in(&self, config: &Config) -> BTreeSet<Account> {
+        let later = Self::of(config);
+        let kept = BTreeSet::from_iter(later.with_tenants());
+        let lost = self.with_tenants().filter(|it| !kept.contains(it));
+        lost.map(|((address, protocol), _)| Account::Vip(address, protocol)).collect()
+    }
+
+    fn with_tenants(&self) -> impl Iterator<Item = ((SocketAddr, Protocol), &Option<String>)> {
+        self.0.iter().flat_map(|(address, protocols, tenant)| {
+            protocols.each().iter().map(move |&protocol| ((*address, protocol), tenant))
+        })
     }
 }
 

@@ -48,12 +48,15 @@ fn print_status(out: &mut dyn Write, status: &Status) -> io::Result<()> {
     writeln!(out, "\nINSTANCE\tSTATE\tSLOTS\tFLOWS\tPACKETS/S\tBUSY\tADDRESS")?;
     for instance in &status.instances {
         let InstanceStatus { id, slots, address, .. } = instance;
-        let (flows, load) = (HumanCount(instance.flows), HumanCount(instance.packets_per_s));
+        let flows = HumanCount(instance.flows);
+        let load = match instance.reachable {
+            true => format!("{}\t{:.0}%", HumanCount(instance.packets_per_s), instance.busy * 100.0),
+            false => "-\t-".into(),
+        };
         writeln!(
             out,
-            "{id}\t{}\t{slots}\t{flows}\t{load}\t{:.0}%\t{address}",
-            state(instance, status.autoscale.is_some()),
-            instance.busy * 100.0
+            "{id}\t{}\t{slots}\t{flows}\t{load}\t{address}",
+            state(instance, status.autoscale.is_some())
         )?;
     }
     if !status.tenants.is_empty() {

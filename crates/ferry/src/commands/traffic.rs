@@ -2,11 +2,11 @@
 
 use std::cmp::Reverse;
 use std::io::{self, Write};
-use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::Result;
+use ferry_wire::config::VipName;
 use ferry_wire::reasons::explain;
 use ferry_wire::tenant::DEFAULT_NAME;
 use ferry_wire::traffic::{AccountStatus, Counts, Discarded, Recent};
@@ -21,8 +21,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "vip")]
     tenant: Option<String>,
     /// The same for this VIP.
-    #[arg(long, value_name = "ADDRESS:PORT")]
-    vip: Option<SocketAddr>,
+    #[arg(long, value_name = "ADDRESS:PORT[/tcp|/udp]")]
+    vip: Option<VipName>,
     #[command(flatten)]
     format: Format,
     #[command(flatten)]
@@ -37,7 +37,11 @@ pub fn run(Args { tenant, vip, format, target }: Args) -> Result<ExitCode> {
     }
     let mut traffic = client.traffic()?;
     let is_chosen = tenant.is_some() || vip.is_some();
-    traffic.accounts.retain(|it| !is_chosen || (&it.tenant, it.vip) == (&tenant, vip));
+    let protocols = vip.and_then(|it| it.protocol).unwrap_or_default().each();
+    traffic.accounts.retain(|it| {
+        let is_named = (&it.tenant, it.vip) == (&tenant, vip.map(|it| it.address));
+        !is_chosen || is_named && it.protocol.is_none_or(|it| protocols.contains(&it))
+    });
     format.print(&traffic, |out, traffic| {
         print_totals(out, &traffic.accounts)?;
         traffic.accounts.iter().filter(|_| is_chosen).try_for_each(|it| print_discards(out, it))

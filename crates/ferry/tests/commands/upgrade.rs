@@ -70,6 +70,14 @@ fn the_disks_of_every_release_open_and_the_tier_comes_back_at_its_size() {
         let (config, history): (Value, Value) = (shell.json("config"), shell.json("history"));
         assert!(keeps(&config, &then["config"]), "{config} was {}", then["config"]);
         assert!(keeps(&history["operations"], &then["operations"]), "{history} was {}", then["operations"]);
+        if let Some(totals) = then.get("traffic") {
+            assert_eq!(&shell.json::<Value>("traffic"), totals);
+            eventually("every node has joined again, and the upgrade is finalized", || {
+                shell.command("upgrade finalize").output().unwrap().status.success()
+            });
+            assert_eq!(&shell.json::<Value>("traffic"), totals, "after the upgrade");
+            continue;
+        }
         assert_eq!(shell.json::<Status>("status").format, FORMATS.oldest);
     }
 }

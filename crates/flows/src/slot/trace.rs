@@ -5,6 +5,7 @@ use ferry_wire::packet::{Protocol, ipv6};
 use ferry_wire::trace::Mapping;
 
 use super::Slot;
+use crate::Discard::NoFlow;
 use crate::{Context, Lookup, Verdict};
 
 impl Slot {
@@ -23,6 +24,10 @@ impl Slot {
                 return (Verdict::Forward(exit.side()), open);
             }
             let verdict = slot.process(lookup, &mut packet.to_vec(), cx);
+            // At ports 53 and 123 the packet is a query, which a flow of another kind does not carry. Its own packets pass.
+            if let (Some((_, exit)), Verdict::Reply(_, NoFlow) | Verdict::Discard(NoFlow)) = (open, verdict) {
+                return (Verdict::Forward(exit.side()), open);
+            }
             let mapping = slot.open_mapping(lookup, packet, cx);
             let mapping = mapping.map(|(it, exit)| (Mapping { is_new: open.is_none(), ..it }, exit));
             (verdict, mapping.filter(|_| matches!(verdict, Verdict::Forward(_))))

@@ -124,7 +124,7 @@ impl Slot {
             let error =
                 if let ip::HeaderMut::V6(_) = ip { icmpv6::to_icmp(kind, code) } else { (kind, code) };
             rewrite::error(ip, payload, protocol, lookup.key.tuple, to, self.aliases())?;
-            cx.meter.count(&self.table.get(place).flow, self.aliases(), way, bytes);
+            cx.charge = crate::Charge::of(&self.table.get(place).flow, self.aliases(), way, bytes);
             cx.note_error(&lookup.key, self.aliases(), error);
             self.heed_unreachable(place, &lookup.key, error, now_ns, cx);
             return Ok(exit);
@@ -145,7 +145,7 @@ impl Slot {
             cx.quotas.note_port(self.id, &self.table.get(place).flow, 1);
         }
         rewrite::any_packet(ip, payload, protocol, to, self.aliases())?;
-        cx.meter.count(&self.table.get(place).flow, self.aliases(), way, bytes);
+        cx.charge = crate::Charge::of(&self.table.get(place).flow, self.aliases(), way, bytes);
         if let Ok((ip::HeaderMut::V4(ip), payload)) = ip::split_mut(packet) {
             cx.policy.protect_if_hairpinned(ip, payload);
         }

@@ -153,6 +153,7 @@ fn compare(tier: &mut Tier, side: Side, mut long: Vec<u8>) -> bool {
 
     let (mut twin, mut short) = (slot.clone(), long.clone());
     let exit = take_fast_path(&mut twin, &mut tier.cx, side, &mut short);
+    let charge = tier.cx.charge();
     let after_short_way = (&short[..], twin.digest(now), twin.unexported(), twin.flows());
     if exit.is_none() {
         assert_eq!(after_short_way, (&long[..], slot.digest(now), 0, slot.flows()));
@@ -160,7 +161,7 @@ fn compare(tier: &mut Tier, side: Side, mut long: Vec<u8>) -> bool {
     let verdict = slot.process(&tier.cx.policy.classify(side, &long).unwrap(), &mut long, &mut tier.cx);
     let notices = std::iter::from_fn(|| tier.cx.take_notice()).count();
     if let Some(exit) = exit {
-        assert_eq!((verdict, notices), (Verdict::Forward(exit), 0));
+        assert_eq!((verdict, notices, tier.cx.charge()), (Verdict::Forward(exit), 0, charge));
         assert_eq!(after_short_way, (&long[..], slot.digest(now), slot.unexported(), slot.flows()));
     }
     exit.is_some()

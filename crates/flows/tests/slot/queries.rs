@@ -738,3 +738,35 @@ fn an_ntp_vip_passes_an_answer_that_repeats_either_timestamp_of_its_query() {
         assert_eq!(backend_passes(&mut tier, &ntp(origin, true)), passes, "{origin}");
     }
 }
+
+#[test]
+fn a_trace_of_an_open_flow_at_port_53_or_123_gives_its_mapping_though_it_is_no_lookup() {
+    for port in [53, 123] {
+        let (mut tier, server) = (Tier::new(&with_defaults(1)), SocketAddrV4::new(*SERVER.ip(), port));
+        let public = tier.maps(&datagram(TENANT, server, b"a tunnel"));
+        let probe = if port == 53 {
+            datagram(TENANT, server, &dns(1, false))
+        } else {
+            datagram(TENANT, server, &ntp(1, false))
+        };
+        let lookup = tier.cx.policy.classify(Tenants, &probe).unwrap();
+        let (verdict, mapping) = tier.slots[0].trace(&lookup, &probe, &mut tier.cx);
+        assert_eq!(verdict, Verdict::Forward(Outside));
+        assert_eq!(mapping.map(|(it, _)| (it.source, it.is_new)), Some((public.into(), false)));
+    }
+}
+
+#[test]
+fn a_lookup_whose_query_leaves_late_waits_for_its_answer_from_then() {
+    for (translated_at, is_renewed) in [(0, true), (3, false)] {
+        let mut tier = Tier::new(&with_defaults(1));
+        let began = tier.cx.now;
+        let public = tier.maps(&datagram(TENANT, DNS, &dns(7, false)));
+        tier.cx.now = began + SECOND * 135;
+        tier.slots[0].renew_for_late_sends(&(began + SECOND * translated_at..=began + SECOND * 5), &tier.cx);
+        tier.cx.now = tier.cx.now + SECOND * 9;
+        let (verdict, _) =
+            process(&mut tier.slots[0], &mut tier.cx, Outside, &datagram(DNS, public, &dns(7, true)));
+        assert_eq!(verdict == Verdict::Forward(Tenants), is_renewed);
+    }
+}

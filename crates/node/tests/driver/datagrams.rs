@@ -35,7 +35,11 @@ fn datagrams_of_all_sizes_arrive_in_order_and_egress_leaves_bare() {
     for payload in payloads {
         assert!(worker.hear() == Heard::Datagram(life(SWITCH, 1), payload));
     }
-    let exit = ferry_protocol::Exit { path: ferry_protocol::EgressPath { via: edge, port: 0 }, flow: None };
+    let exit = ferry_protocol::Exit {
+        path: ferry_protocol::EgressPath { via: edge, port: 0 },
+        flow: None,
+        charges: 0,
+    };
     worker.output(move |out| {
         out.leased_until = ferry_wire::Time::NEVER;
         out.egress.push(exit, |out| out.extend(b"vxlan"))

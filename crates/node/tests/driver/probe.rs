@@ -116,8 +116,9 @@ impl Machine for Probe {
         if let Some(path) = self.marks {
             out.marked.push(path);
             for bytes in 1..=self.barrier_pings {
-                out.egress
-                    .push(ferry_protocol::Exit { path, flow: None }, |out| out.extend(&[0; 1000][..bytes]));
+                out.egress.push(ferry_protocol::Exit { path, flow: None, charges: 0 }, |out| {
+                    out.extend(&[0; 1000][..bytes])
+                });
                 out.marked.push(path);
             }
             (out.marks_for_move, out.leased_until) = (true, Time::NEVER);

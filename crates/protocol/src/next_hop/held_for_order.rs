@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use ferry_flows::Charge;
 use ferry_wire::log::Move;
 use ferry_wire::message::Transfer;
 use ferry_wire::{Epoch, Network, Owner, SlotId, Time};
@@ -34,7 +35,7 @@ const LET_GO_PER_TURN: usize = 256;
 
 /// A side, a slot and a destination address: all that a flow's packets in one direction are routed by.
 type Line = (Network, SlotId, u32);
-type Packet = (Line, Box<[u8]>);
+type Packet = (Line, Box<[u8]>, Option<Charge>);
 /// A next hop, and a move.
 type WaitId = (SocketAddr, Epoch);
 
@@ -146,29 +147,35 @@ impl HeldForOrder {
 
     /// False if the packet need not wait.
     #[cold]
-    pub fn keep(&mut self, via: SocketAddr, line @ (_, slot, _): Line, packet: &[u8]) -> bool {
+    pub fn keep(
+        &mut self,
+        via: SocketAddr,
+        line @ (_, slot, _): Line,
+        packet: &[u8],
+        charge: Option<Charge>,
+    ) -> bool {
         let Some(&epoch) = self.slots.get(&slot) else { return false };
         let id = self.lines.get(&line).map_or((via, epoch), |&(id, _)| id);
         let Some(wait) = self.waits.get_mut(&id) else { return false };
         self.lines.entry(line).or_insert((id, 0)).1 += 1;
-        wait.packets.push_back((line, packet.into()));
+        wait.packets.push_back((line, packet.into(), charge));
         wait.bytes += packet.len() + OVERHEAD_BYTES;
         self.bytes += packet.len() + OVERHEAD_BYTES;
         self.kept_in_turn += 1;
         true
     }
 
-    /// Drops the packets that `which` picks, by the network that each goes to. Returns how many they were.
-    pub fn drop_those(&mut self, which: impl Fn(Network, &[u8]) -> bool) -> usize {
-        let mut dropped = 0;
+    /// Drops the packets that `which` picks, by the network that each goes to. Returns their charges.
+    pub fn drop_those(&mut self, which: impl Fn(Network, &[u8]) -> bool) -> Vec<Option<Charge>> {
+        let mut dropped = Vec::new();
         for wait in self.waits.values_mut() {
-            wait.packets.retain(|(line, packet)| {
+            wait.packets.retain(|(line, packet, charge)| {
                 let is_picked = which(line.0, packet);
                 if is_picked {
                     wait.bytes -= packet.len() + OVERHEAD_BYTES;
                     self.bytes -= packet.len() + OVERHEAD_BYTES;
                     shorten(&mut self.lines, *line);
-                    dropped += 1;
+                    dropped.push(*charge);
                 }
                 !is_picked
             });
@@ -235,10 +242,10 @@ mod tests {
         let (mut kept, slot, owner) = (HeldForOrder::default(), SlotId(0), Owner::default());
         let of = Move { epoch: Epoch(1), source: owner, destination: owner, slots: vec![slot] };
         kept.begin(Time::ZERO, &of, [heavy, light].into_iter());
-        assert!(kept.keep(light, (Network::BACKENDS, slot, 2), &[0; 100]));
+        assert!(kept.keep(light, (Network::BACKENDS, slot, 2), &[0; 100], None));
         let mut gone = 0;
         for _ in 0..2000 {
-            gone += usize::from(!kept.keep(heavy, (Network::BACKENDS, slot, 1), &[0; 60_000]));
+            gone += usize::from(!kept.keep(heavy, (Network::BACKENDS, slot, 1), &[0; 60_000], None));
             gone += kept.take_due(Time::ZERO).len();
             assert!(kept.bytes() <= MOST_BYTES);
         }

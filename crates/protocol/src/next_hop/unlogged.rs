@@ -5,8 +5,6 @@
 //!
 //! A move does not wait for the disk. Its final copy takes these packets along, and the destination logs their flows again.
 
-pub mod volumes;
-
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
 
@@ -16,8 +14,6 @@ use ferry_wire::packet::{Protocol, icmp, ipv4};
 use ferry_wire::survey::Ends;
 use ferry_wire::{SlotId, Time};
 use foldhash::HashMap;
-
-use self::volumes::Volumes;
 
 /// With more than this in all, the flow that has the most is refused.
 const MOST_BYTES: usize = 64 << 20;
@@ -41,7 +37,6 @@ pub struct Unlogged {
     pub notes_read: usize,
     /// The flows that moves have brought, and that are yet to be logged here. It is kept only if it is there.
     pub taken_over: Option<Vec<TakenOver>>,
-    pub volumes: Volumes,
     bytes: usize,
     kept_in_turn: usize,
 }
@@ -50,6 +45,15 @@ struct Waiting {
     since: Time,
     bytes: usize,
     it: UnloggedFlow,
+}
+
+/// A packet whose flow's line is on the disk.
+#[derive(Debug, PartialEq)]
+pub struct Due {
+    pub slot: SlotId,
+    pub flow: Ends,
+    pub has_ended: bool,
+    pub packet: Vec<u8>,
 }
 
 /// A flow whose last owner may never get its line onto a disk.
@@ -104,7 +108,6 @@ impl Unlogged {
     pub fn keep(&mut self, packet: &[u8]) -> bool {
         let number = (!self.is_empty()).then(|| self.ports.get(&public_port(packet)?.into())).flatten();
         let Some(waiting) = number.and_then(|it| self.flows.get_mut(it)) else { return false };
-        self.volumes.note_waiting(&waiting.it.flow, packet);
         waiting.it.packets.push_back(packet.to_vec().into());
         waiting.bytes += packet.len() + OVERHEAD_BYTES;
         self.bytes += packet.len() + OVERHEAD_BYTES;
@@ -129,7 +132,7 @@ impl Unlogged {
 
     /// Some of the packets whose lines are on the disk, in order. Call it once a turn. Those of a slot that a move holds
     /// stay, since the destination may send them.
-    pub fn take_due(&mut self, is_held: impl Fn(SlotId) -> bool) -> Vec<(SlotId, Vec<u8>)> {
+    pub fn take_due(&mut self, is_held: impl Fn(SlotId) -> bool) -> Vec<Due> {
         let (most, mut due) = (LET_GO_PER_TURN + std::mem::take(&mut self.kept_in_turn), Vec::new());
         for (number, slot) in Vec::from_iter(self.logged().filter(|&(_, slot)| !is_held(slot)).take(most)) {
             let Some(waiting) = self.flows.get_mut(&number) else { continue };
@@ -138,8 +141,8 @@ impl Unlogged {
             {
                 waiting.bytes -= packet.len() + OVERHEAD_BYTES;
                 self.bytes -= packet.len() + OVERHEAD_BYTES;
-                self.volumes.note_leaving(&waiting.it.flow, &packet);
-                due.push((slot, packet.into_vec()));
+                let UnloggedFlow { flow, has_ended, .. } = waiting.it;
+                due.push(Due { slot, flow, has_ended, packet: packet.into_vec() });
             }
             if !waiting.it.packets.is_empty() {
                 break;
@@ -275,7 +278,7 @@ mod tests {
             left.extend((!unlogged.keep(&packet)).then_some(packet));
             let due = unlogged.take_due(|_| false);
             assert!(due.len() <= LET_GO_PER_TURN + 1);
-            left.extend(due.into_iter().map(|(_, packet)| packet));
+            left.extend(due.into_iter().map(|it| it.packet));
         }
         assert!(left == Vec::from_iter((0..2000_u16).map(|number| udp(2000, &number.to_be_bytes()))));
         assert!(unlogged.is_empty() && unlogged.ports.is_empty() && unlogged.bytes() == 0);

@@ -30,6 +30,7 @@ impl Handler<'_> {
             self.handle_roster(&Roster::of(self.membership.table()));
         }
         if changed.config {
+            self.counts.accounting.follow(self.membership.incarnation(), self.membership.table());
             let (state, config) = (&mut *self.state, &self.membership.table().config);
             state.cx.policy.follow(self.membership.table());
             state.slots.configure(config, self.membership.threads());

@@ -59,7 +59,7 @@ impl Handler<'_> {
             ip::split_quoted(packet)
                 .is_ok_and(|(ip, _)| holders.lost_at(to, ip.destination()) == Some(self.now))
         });
-        (0..dropped).for_each(|_| self.counts.dropped.count(CHANGED_HANDS));
+        dropped.into_iter().for_each(|charge| self.counts.count_unsent(charge, CHANGED_HANDS));
     }
 
     /// A request or its answer may be lost, and the next holder should not then wait for a whole round of leases. Returns when

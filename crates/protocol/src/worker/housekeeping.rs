@@ -12,6 +12,7 @@ use ferry_wire::{SlotId, Time};
 use super::tenants::TenantCensus;
 use super::vips::AverageSlots;
 use super::{Counts, Handler, State, Worker};
+use crate::next_hop::egress::KEPT_CHARGES;
 use crate::timing::LOAD_WINDOW;
 use crate::{Outbox, SHRINK_EVERY};
 
@@ -144,10 +145,7 @@ impl Handler<'_> {
             }
             let Counts { reporter, refused, dropped, accounting, .. } = self.counts;
             let (life, table) = (self.membership.incarnation(), self.membership.table());
-            let add_volumes = |ledger: &mut _| {
-                egress.unlogged.volumes.collect(&mut cx.meter, &table.config.tenants, ledger)
-            };
-            if let Some(news) = accounting.poll(now, life, table, add_volumes) {
+            if let Some(news) = accounting.poll(now, life, table) {
                 self.membership.tell_leader(news);
             }
             if let Some(news) = reporter.poll(now, [(Fate::Refused, refused), (Fate::Dropped, dropped)]) {
@@ -161,6 +159,7 @@ impl Handler<'_> {
             words.shrink();
             fabric.shrink();
             out.egress.shrink();
+            out.charges.shrink_to(KEPT_CHARGES);
             out.datagrams.shrink();
         }
         // Giving one slot's pages back takes tens of microseconds, and a move frees dozens. So a turn frees only one.

@@ -63,9 +63,7 @@ impl Worker {
                 }
             }
             let (accounting, table) = (&mut self.counts.accounting, self.membership.table());
-            let (volumes, meter) = (&mut state.egress.unlogged.volumes, &mut state.cx.meter);
-            let add_volumes = |ledger: &mut _| volumes.collect(meter, &table.config.tenants, ledger);
-            if !is_sending && let Some(news) = accounting.last_report(state.me.incarnation, add_volumes) {
+            if !is_sending && let Some(news) = accounting.last_report(state.me.incarnation, table) {
                 self.membership.tell_coordinators(news);
             }
             self.membership.tell_coordinators(News::Leaving {

@@ -6,26 +6,49 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_flows::{Discard, PortNote};
+use ferry_flows::{Charge, Discard, Owners, PortNote};
 use ferry_wire::message::UnloggedFlow;
-use ferry_wire::{Network, SlotId, Time};
+use ferry_wire::packet::ip;
+use ferry_wire::survey::Ends;
+use ferry_wire::tenant::Tenants;
+use ferry_wire::{Network, SlotId, TenantId, Time};
 
 use super::{Handler, State, Worker};
-use crate::next_hop::unlogged::{TakenOver, volumes};
+use crate::next_hop::unlogged::{Due, TakenOver};
 use crate::slots::Slots;
 
 /// A client sends its SYN again after this long, so it would gain little by a longer wait.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// A stalled log is in use again once it is less than this behind, so that a disk which is always slow does not come and go.
+/// A stalled log is in use again as soon as it is less than this behind.
 const CAUGHT_UP: Duration = Duration::from_millis(250);
 /// A worker that has had no turn for so long was frozen, and so was the thread that writes its log.
 const FROZEN: Duration = Duration::from_millis(250);
+
+const FLOW_ENDED: &str = "flow_ended";
 
 #[derive(Default)]
 pub struct DiskWatch {
     looked_at: Time,
     /// Until then the disk had no chance: the process stood still, or its lines waited for a lease.
     excused_until: Time,
+    /// During a stall, when the disk was last too far behind to serve a new flow.
+    failed_at: Option<Time>,
+}
+
+impl DiskWatch {
+    /// Whether the log has stalled. A slower disk is in use again too, once a flow that came at any moment of a whole wait would
+    /// have been served. So a disk that was good enough before a stall ends it, and one that is too slow does not come and go.
+    fn look(&mut self, now: Time, synced_until: Time, is_leased: bool) -> bool {
+        if now - std::mem::replace(&mut self.looked_at, now) >= FROZEN || !is_leased {
+            self.excused_until = now;
+        }
+        self.failed_at = match self.failed_at {
+            None => (now - synced_until.max(self.excused_until) >= PATIENCE).then_some(now),
+            Some(_) if now - synced_until >= PATIENCE => Some(now),
+            Some(at) => (now - synced_until >= CAUGHT_UP && now - at < PATIENCE).then_some(at),
+        };
+        self.failed_at.is_some()
+    }
 }
 
 impl Worker {
@@ -96,23 +119,25 @@ impl Handler<'_> {
             self.refuse(flow);
         }
         let State { egress, slots, .. } = &mut *self.state;
-        for (slot, packet) in egress.unlogged.take_due(|slot| is_held(slots, slot)) {
-            egress
-                .send_logged(Network::OUTSIDE, slot, &packet)
-                .unwrap_or_else(|reason| self.counts.dropped.count(reason));
+        for Due { slot, flow, has_ended, packet } in egress.unlogged.take_due(|slot| is_held(slots, slot)) {
+            // A move may have brought it, and that carries no charges.
+            let bytes = ip::split(&packet).map_or(packet.len(), |(ip, _)| ip.total_bytes());
+            let from = network_of(&flow, &self.membership.table().config.tenants);
+            let charge = from.map(|from| Charge::outbound(from, bytes));
+            // The log says that its port is free, and another flow may have that by now.
+            let sent = if has_ended {
+                Err(FLOW_ENDED)
+            } else {
+                egress.send_logged(Network::OUTSIDE, slot, &packet, charge)
+            };
+            sent.unwrap_or_else(|reason| self.counts.count_unsent(charge, reason));
         }
     }
 
     fn watch_disk(&mut self) {
-        let (now, State { disk_watch: watch, egress, lease, cx, .. }) = (self.now, &mut *self.state);
+        let (now, State { disk_watch, egress, lease, cx, .. }) = (self.now, &mut *self.state);
         let Some(synced_until) = egress.unlogged.synced_until else { return };
-        if now - std::mem::replace(&mut watch.looked_at, now) >= FROZEN || !lease.holds(now) {
-            watch.excused_until = now;
-        }
-        cx.is_nat_log_stalled = match cx.is_nat_log_stalled {
-            true => now - synced_until >= CAUGHT_UP,
-            false => now - synced_until.max(watch.excused_until) >= PATIENCE,
-        };
+        cx.is_nat_log_stalled = disk_watch.look(now, synced_until, lease.holds(now));
         lease.is_nat_log_stalled = cx.is_nat_log_stalled;
     }
 
@@ -120,8 +145,7 @@ impl Handler<'_> {
     fn refuse(&mut self, UnloggedFlow { slot, flow, has_ended, packets }: UnloggedFlow) {
         let (State { egress, slots, cx, .. }, counts) = (&mut *self.state, &mut *self.counts);
         let reason = Discard::NatLogStalled.name();
-        let owners =
-            volumes::owners((flow.tenant, flow.from_backend), &self.membership.table().config.tenants);
+        let owners = Owners::new(network_of(&flow, &self.membership.table().config.tenants), None);
         let mut count = |answered: Result<(), &'static str>| {
             let (fate, reason) = match answered {
                 Ok(()) => (&mut counts.refused, reason),
@@ -148,6 +172,34 @@ impl Handler<'_> {
     }
 }
 
+/// Where a NAT flow's client is. None if its tenant has been removed.
+fn network_of(flow: &Ends, tenants: &Tenants) -> Option<Network> {
+    match flow.tenant {
+        _ if flow.from_backend => Some(Network::BACKENDS),
+        None => Some(TenantId::DEFAULT.into()),
+        Some(name) => tenants.get(name.as_str()).map(|named| named.id.into()),
+    }
+}
+
 fn is_held(slots: &Slots, slot: SlotId) -> bool {
     slots.get(slot).is_some_and(|owned| owned.held)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The disk stands still for three seconds, and then each sync takes this long. Gives the times at which the log is stalled.
+    fn stalled_ms(sync_ms: u64) -> Vec<u64> {
+        let (mut watch, at) = (DiskWatch::default(), |ms| Time::ZERO + Duration::from_millis(ms));
+        let synced = |ms: u64| if ms < 3000 { 0 } else { (ms / sync_ms - 1) * sync_ms };
+        (0..20_000).step_by(10).filter(|&ms| watch.look(at(ms), at(synced(ms)), true)).collect()
+    }
+
+    #[test]
+    fn a_stall_ends_if_the_disk_can_serve_new_flows_again_and_only_then() {
+        for (sync_ms, last_ms) in [(10, 2990), (400, 3980), (490, 3980), (600, 19_990)] {
+            assert_eq!(stalled_ms(sync_ms), Vec::from_iter((1000..=last_ms).step_by(10)), "{sync_ms}");
+        }
+    }
 }

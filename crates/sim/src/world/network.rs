@@ -29,7 +29,10 @@ impl World {
             let Some(process) = &mut self.nodes[at].process else { return };
             let Some(output) = process.unsent.pop_front() else { return };
             match (output, process.incarnation) {
-                (Output::Egress(path, datagram), _) => self.send_egress(at, path, datagram),
+                (Output::Egress(path, datagram, charges), _) => {
+                    process.machine().handle_sent(&charges);
+                    self.send_egress(at, path, datagram)
+                }
                 (Output::Message(to, message), _) => {
                     self.carry(at, to, Medium::Messages, Input::Message(id, message))
                 }

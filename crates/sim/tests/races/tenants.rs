@@ -180,3 +180,13 @@ fn it_ceases_to_once_that_flows_owner_has_died() {
         0
     );
 }
+
+#[test]
+fn a_tenant_that_its_quota_turns_away_is_a_warning_and_no_stray() {
+    let script = &mut with_quota(2, 0);
+    script.wait(s(1));
+    (0..80).for_each(|_| try_in(script, 0..1));
+    let warning = problem(script, "quota").unwrap();
+    assert_eq!((warning.severity, problem(script, "traffic")), (Severity::Warning, None));
+    assert!(script.status().discarded.iter().any(|it| it.reason == "port_quota" && !it.stray));
+}

@@ -109,6 +109,8 @@ fn a_trace_gives_the_reason_that_a_packet_is_then_counted_under() {
         assert_eq!((&*sample.reason, sample.source, sample.refused), (reason, source.into(), is_answered));
     }
     assert!(shell.ok("traffic --tenant acme").contains("the VIP has no backend"));
+    assert!(shell.ok("traffic --vip 198.51.100.2:80/udp").contains("VIP 198.51.100.2:80/udp"));
+    assert!(!shell.ok("traffic --vip 198.51.100.2:80/tcp").contains("VIP 198.51.100.2:80/udp"));
     let (_, trace) = scene.trace("10.0.0.1 192.0.2.1:443 --tenant acme --peer 192.0.2.200");
     assert_eq!(trace.ingress.reason.as_deref(), Some("unknown_peer"));
 }

@@ -51,16 +51,18 @@ function showCards({ instances, autoscale }, max_flows) {
     card.querySelector("h3").textContent = `${list.className ? "#" : "Instance "}${instance.id}`;
     const role = instance.cut_off ? "cut off" : card.className === "spare" && instance.cordoned && autoscale ? "cordoned" : card.className;
     card.querySelector(".role").textContent = role === "serving" ? `${count(instance.slots)} slots` : role;
-    gauge(card.querySelector(".flows"), instance.flows, flows, " flows", instance.flows > 0.85 * max_flows);
-    gauge(card.querySelector(".packets"), instance.packets_per_s, packets, " pkt/s", false);
-    gauge(card.querySelector(".load"), Math.round(100 * instance.busy), 100, "% busy", instance.busy > 0.9);
+    // Nobody knows what it carries.
+    const known = (value) => (instance.reachable ? value : null);
+    gauge(card.querySelector(".flows"), known(instance.flows), flows, " flows", instance.flows > 0.85 * max_flows);
+    gauge(card.querySelector(".packets"), known(instance.packets_per_s), packets, " pkt/s", false);
+    gauge(card.querySelector(".load"), known(Math.round(100 * instance.busy)), 100, "% busy", instance.busy > 0.9);
   }
 }
 
 function gauge({ children: [bar, label] }, value, most, unit, nearlyFull) {
   bar.classList.toggle("bad", nearlyFull);
   bar.firstChild.style.width = `${(100 * value) / most}%`;
-  label.textContent = roughly(value) + unit;
+  label.textContent = (value === null ? "–" : roughly(value)) + unit;
 }
 
 // Slots look alike, so those that leave are taken from the end of their berth, and join the end of the next.

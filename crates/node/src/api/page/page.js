@@ -2,7 +2,7 @@
 
 import { showHarbour } from "./harbour.js";
 import { showPauses } from "./pauses.js";
-import { ago, clock, count, goal, percent, roughly, span } from "./words.js";
+import { ago, bytes, clock, count, goal, percent, portion, roughly, span } from "./words.js";
 
 const ASK_EVERY_MS = 200;
 // A coordinator looks for a leader for five seconds before it says why there is none.
@@ -13,6 +13,7 @@ const LINGER_US = 4e6;
 const SHOWN_OPERATIONS = 6;
 // The status has no more than these.
 const SHOWN_TENANTS = 10;
+const SHOWN_ACCOUNTS = 10;
 const PORTS_PER_ADDRESS = 64_000;
 const PROMISED_PAUSE_US = 50_000;
 
@@ -49,20 +50,23 @@ function progress(operation) {
   return `${goal(operation.goal)}: ${count(slots_moved)} ${rest}`;
 }
 
+// How an operation has just ended, if one has.
+function lateEnding(operation, unix_us) {
+  if (!operation || unix_us - operation.ended_unix_us >= LINGER_US) return [];
+  const took = span(operation.ended_unix_us - operation.began_unix_us);
+  const [outcome, tone] = ending(operation);
+  const result = operation.reason ?? `${count(operation.flows_moved)} flows moved in ${took}`;
+  return [`${goal(operation.goal)} ${outcome}: ${result}`, tone];
+}
+
 // The leader says what is wrong. A problem's first clause names it, and the list below has the rest.
 function state({ status, unix_us }) {
   const { operation, instances, problems: [worst] } = status;
   const trouble = worst?.message.split(";")[0];
   const running = operation && !operation.outcome && progress(operation);
-  if (worst?.severity === "critical") return [sentence(trouble) + (running ? ` · ${running}` : ""), "bad"];
-  if (running) return [running, "busy"];
-  if (operation && unix_us - operation.ended_unix_us < LINGER_US) {
-    const took = span(operation.ended_unix_us - operation.began_unix_us);
-    const [outcome, tone] = ending(operation);
-    const result = operation.reason ?? `${count(operation.flows_moved)} flows moved in ${took}`;
-    const news = `${goal(operation.goal)} ${outcome}: ${result}`;
-    return trouble && tone === "good" ? [`${news}, but ${trouble}`, "busy"] : [news, tone];
-  }
+  const [news, tone] = running ? [running, "busy"] : lateEnding(operation, unix_us);
+  if (worst?.severity === "critical") return [sentence(trouble) + (news ? ` · ${news}` : ""), "bad"];
+  if (news) return trouble && tone === "good" ? [`${news}, but ${trouble}`, "busy"] : [news, tone];
   const serving = instances.filter((instance) => instance.slots > 0).length;
   const size = `${serving} serving, ${instances.length - serving} spare`;
   return trouble ? [`${size}, but ${trouble}`, "busy"] : [`Steady: ${size}`, "good"];
@@ -85,13 +89,15 @@ function ending({ outcome }) {
   return outcome ? [outcome.replace("_", " "), outcome === "complete" ? "good" : "bad"] : ["running", "busy"];
 }
 
+// Nobody knows what an instance that is out of reach carries.
 function showLoad({ status }) {
-  const serving = status.instances.filter((instance) => instance.slots > 0);
+  const { true: serving = [], false: unheard = [] } = Object.groupBy(status.instances.filter((it) => it.slots > 0), (it) => it.reachable);
   for (const [id, field] of [["#flows", "flows"], ["#packets", "packets_per_s"]]) {
     const total = sum(serving, field);
     const most = Math.max(...serving.map((instance) => instance[field]));
-    say(id, total < 1e6 ? count(total) : roughly(total));
-    say(`${id}-note`, total > 0 ? `busiest is ${percent((most * serving.length) / total - 1)} over the mean` : "none");
+    const spread = total > 0 ? `busiest is ${percent((most * serving.length) / total - 1)} over the mean` : "none";
+    say(id, serving.length === 0 && unheard.length > 0 ? "–" : total < 1e6 ? count(total) : roughly(total));
+    say(`${id}-note`, unheard.length > 0 ? `not counting ${unheard.length} out of reach` : spread);
   }
 }
 
@@ -108,8 +114,8 @@ function showPool({ status: { ports, ports_used, slots, tenants }, most_ports_in
   const own = tenants.filter((it) => it.public?.length).map((it) => it.ports_used / (Math.max(1, it.public.length - (it.retired_addresses ?? 0)) * PORTS_PER_ADDRESS));
   const fullest = Math.max(ofPool, Math.min(Math.max(0, ...own), 1));
   const tone = fullest >= 0.99 ? "bad" : fullest > 0.85 ? "busy" : "";
-  say("#pool", percent(used), tone);
-  say("#pool-note", `of ${roughly(ports)}; fullest slot ${percent(fullest)}`);
+  say("#pool", portion(used), tone);
+  say("#pool-note", `of ${roughly(ports)}; fullest slot ${portion(fullest)}`);
   $("#pool-bar").className = `bar ${tone}`;
   $("#pool-bar i").style.width = percent(Math.min(used, 1));
 }
@@ -128,16 +134,14 @@ function showSwitches({ status: { switches, version, quorum, expected_switches }
 }
 
 function showDiscarded({ status }) {
-  // A tenant's own quota is no trouble of the tier's either, but what it turns away is no stray.
-  const kind = (it) => (it.reason.endsWith("_quota") ? it.fate : "strays");
-  const harmless = Object.entries(Object.groupBy(status.discarded.filter((it) => it.stray), kind));
+  const strays = status.discarded.filter((it) => it.stray);
   const line = (heading, kinds, className) => {
     const reasons = Object.entries(Object.groupBy(kinds, (it) => it.reason));
     const rates = reasons.map(([reason, some]) => `${reason} ${count(sum(some, "per_s"))}`);
     return element("p", { className, textContent: `${heading}: ${rates.join(", ")}` });
   };
   const lines = harms(status).map(([fate, kinds]) => line(fate, kinds, "bad"));
-  lines.push(...harmless.map(([heading, kinds]) => line(heading, kinds, "")));
+  if (strays.length > 0) lines.push(line("strays", strays, ""));
   fill("#discarded div", lines.length > 0 ? lines : [element("p", { textContent: "none" })]);
 }
 
@@ -155,9 +159,12 @@ function showTenants({ status: { tenants } }) {
 
 function showTraffic({ traffic = [] }) {
   $("#traffic").hidden = traffic.length === 0;
+  const cut = "The busiest accounts, and those that discard the most; ferry traffic has all";
+  say("#traffic h2", traffic.length < SHOWN_ACCOUNTS ? "Traffic, and what was discarded" : cut);
   const row = ({ tenant, vip, protocol, counts: { inbound, outbound, discarded } }) => {
+    const name = tenant ? `tenant ${tenant}` : vip ? `VIP ${vip}/${protocol}` : "other";
     const reasons = Object.entries(discarded).sort((a, b) => b[1] - a[1]).map(([reason, packets]) => `${reason} ${count(packets)}`);
-    const cells = [tenant ?? (vip ? `${vip}/${protocol}` : "other"), roughly(inbound.bytes), roughly(outbound.bytes), reasons.join(", ") || "none"];
+    const cells = [name, bytes(inbound.bytes), bytes(outbound.bytes), reasons.join(", ") || "none"];
     const line = element("tr");
     line.append(...cells.map((textContent) => element("td", { textContent })));
     return line;

@@ -11,6 +11,7 @@ mod tests;
 
 use std::io;
 use std::net::IpAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,7 +19,7 @@ use ferry_protocol::{Counter, EgressPath, Machine, Outbox, SOURCE_PORTS};
 use ferry_wire::{Time, edge};
 use foldhash::HashMap;
 
-use self::queue::{Datagram, Queue};
+use self::queue::{Datagram, Queue, Untaken};
 use self::sharing::Sharing;
 use self::socket::{PathSocket, Socket};
 use crate::sys::{LinkAddresses, NeighbourWatch, Outgoing, UdpCounts};
@@ -58,8 +59,8 @@ struct Path<S> {
     /// It keeps to this, or to its port's, while it has datagrams on their way: the kernel may not keep two sockets' datagrams in order.
     socket: Option<S>,
     sharing: Sharing,
-    /// The positions of its datagrams in this turn's output.
-    fresh: Vec<usize>,
+    /// The positions of its datagrams in this turn's output, and of their charges.
+    fresh: Vec<(usize, Range<usize>)>,
     /// How many of those are barrier pings.
     barrier_pings: u32,
     queue: Queue,
@@ -130,7 +131,7 @@ impl<S: Socket> Egress<S> {
         let _stay = (!self.busy.is_empty()).then(|| S::stay(&self.ports));
         self.busy.retain(|&id| {
             let (Some(path), now) = (self.paths.get_mut(&id), clock()) else { return false };
-            let dropped = path.queue.drop_if_full(self.link_time);
+            let dropped = path.queue.drop_if_full(self.link_time, machine);
             if dropped > 0 {
                 self.dropped += dropped as u64;
                 path.socket.iter_mut().for_each(S::forget_first);
@@ -142,21 +143,32 @@ impl<S: Socket> Egress<S> {
             let allowed = path.follow_neighbour(now, &self.ports[id.source_port()], id.via);
             let mut left = allowed;
             let socket = path.socket.as_mut().unwrap_or(&mut self.ports[id.source_port()]);
-            let fresh = path.fresh.iter().map(|&at| out.egress.get(at));
-            path.queue.send(now, self.link_time, fresh, |datagrams: &mut dyn Iterator<Item = Datagram>| {
-                let mut outgoing = datagrams.map(|(flow, bytes)| Outgoing {
-                    is_ecn_capable: edge::is_ecn_capable(bytes),
-                    ..Outgoing::of_flow(id.via, flow, bytes)
-                });
-                if allowed == usize::MAX {
-                    return socket.offer(outgoing, &is_leased, &mut self.counts);
-                }
-                let first = Vec::from_iter(outgoing.by_ref().take(left));
-                let sent =
-                    first.len() - socket.offer(first.iter().copied(), &is_leased, &mut self.counts).len();
-                left -= sent;
-                (sent..first.len() + outgoing.count()).collect()
-            });
+            let fresh =
+                path.fresh.iter().map(|(at, charges)| (out.egress.get(*at), &out.charges[charges.clone()]));
+            path.queue.send(
+                now,
+                self.link_time,
+                fresh,
+                machine,
+                |datagrams: &mut dyn Iterator<Item = Datagram>| {
+                    let mut outgoing = datagrams.map(|(flow, bytes)| Outgoing {
+                        is_ecn_capable: edge::is_ecn_capable(bytes),
+                        ..Outgoing::of_flow(id.via, flow, bytes)
+                    });
+                    if allowed == usize::MAX {
+                        let refused = socket.offer(outgoing, &is_leased, &mut self.counts);
+                        return Untaken { refused, failed: socket.take_failed() };
+                    }
+                    let first = Vec::from_iter(outgoing.by_ref().take(left));
+                    let sent =
+                        first.len() - socket.offer(first.iter().copied(), &is_leased, &mut self.counts).len();
+                    left -= sent;
+                    Untaken {
+                        refused: (sent..first.len() + outgoing.count()).collect(),
+                        failed: socket.take_failed(),
+                    }
+                },
+            );
             if left < allowed {
                 path.note_first_sent(&self.ports[id.source_port()], id.via);
             }
@@ -205,8 +217,8 @@ impl<S: Socket> Egress<S> {
 
     /// Gives each path its part of a turn's output.
     fn sort(&mut self, out: &Outbox) {
-        for (position, (exit, _)) in out.egress.iter().enumerate() {
-            self.path(exit.path).fresh.push(position);
+        for (position, (exit, charges)) in out.places_of_charges().enumerate() {
+            self.path(exit.path).fresh.push((position, charges));
         }
         for &id in &out.marked {
             self.path(id).barrier_pings += 1;

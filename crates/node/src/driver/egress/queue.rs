@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use ferry_protocol::Exit;
+use ferry_protocol::{Charge, Exit, Machine};
 use ferry_wire::Time;
 
 /// How soon a socket that was full is tried again, and with how many datagrams at a time.
@@ -27,6 +27,29 @@ const LOOK_EVERY: Duration = Duration::from_millis(1);
 
 /// With its [flow](Exit::flow).
 pub type Datagram<'a> = (Option<u32>, &'a [u8]);
+
+/// What has become of the datagrams of one offer. The host has taken all others.
+pub struct Untaken {
+    /// The positions of those to offer again, in order.
+    pub refused: Vec<usize>,
+    /// The [addresses](crate::sys::Udp::take_failed) of those that it will never send.
+    pub failed: Vec<usize>,
+}
+
+impl Untaken {
+    /// Tells the machine of a datagram, unless it is to be offered again. This is the one place where a packet is billed.
+    #[inline]
+    fn settles(&self, position: usize, bytes: &[u8], charges: &[Charge], machine: &mut impl Machine) -> bool {
+        if self.refused.binary_search(&position).is_ok() {
+            return false;
+        }
+        match self.failed.binary_search(&bytes.as_ptr().addr()) {
+            Ok(_) => machine.handle_unsent(charges, "send_error"),
+            Err(_) => machine.handle_sent(charges),
+        }
+        true
+    }
+}
 
 /// `link_time` is by the [queues' own clock](super::Egress::link_time).
 #[derive(Default)]
@@ -49,6 +72,7 @@ struct Queued {
     link_time: Time,
     flow: Option<u32>,
     bytes: Box<[u8]>,
+    charges: Box<[Charge]>,
 }
 
 impl Queue {
@@ -65,19 +89,20 @@ impl Queue {
         if self.barrier_pings.is_empty() { retry_at } else { retry_at.min(now + LOOK_EVERY) }
     }
 
-    /// Offers what has waited, and then what is fresh. It keeps those whose positions `offer` returns.
+    /// Offers what has waited, and then what is fresh. It keeps those that are refused.
     pub fn send<'a>(
         &mut self,
         now: Time,
         link_time: Time,
-        fresh: impl Iterator<Item = (Exit, &'a [u8])> + Clone,
-        mut offer: impl FnMut(&mut dyn Iterator<Item = Datagram>) -> Vec<usize>,
+        fresh: impl Iterator<Item = ((Exit, &'a [u8]), &'a [Charge])> + Clone,
+        machine: &mut impl Machine,
+        mut offer: impl FnMut(&mut dyn Iterator<Item = Datagram>) -> Untaken,
     ) {
         while !self.datagrams.is_empty() && now >= self.retry_at {
             let tried: Vec<_> = self.datagrams.drain(..self.datagrams.len().min(RETRY_DATAGRAMS)).collect();
-            let (refused, before) = (offer(&mut tried.iter().map(|it| (it.flow, &*it.bytes))), self.bytes);
+            let (untaken, before) = (offer(&mut tried.iter().map(|it| (it.flow, &*it.bytes))), self.bytes);
             for (position, queued) in tried.into_iter().enumerate().rev() {
-                if refused.contains(&position) {
+                if !untaken.settles(position, &queued.bytes, &queued.charges, machine) {
                     self.datagrams.push_front(queued);
                     self.retry_at = now + RETRY_AFTER;
                 } else {
@@ -87,14 +112,19 @@ impl Queue {
             let sent_bytes = before - self.bytes;
             self.growth -= (sent_bytes - sent_bytes / LEAST_ROOM).cast_signed();
         }
-        let refused = self.datagrams.is_empty().then(|| {
+        let untaken = self.datagrams.is_empty().then(|| {
             (self.strikes, self.retry_at) = (0, now + RETRY_AFTER);
-            offer(&mut fresh.clone().map(|(exit, bytes)| (exit.flow, bytes)))
+            offer(&mut fresh.clone().map(|((exit, bytes), _)| (exit.flow, bytes)))
         });
-        for (position, (Exit { flow, .. }, bytes)) in fresh.enumerate() {
+        for (position, ((Exit { flow, .. }, bytes), charges)) in fresh.enumerate() {
             self.total_bytes += bytes.len();
-            if refused.as_ref().is_none_or(|refused| refused.binary_search(&position).is_ok()) {
-                self.datagrams.push_back(Queued { link_time, flow, bytes: bytes.into() });
+            if !untaken.as_ref().is_some_and(|it| it.settles(position, bytes, charges, machine)) {
+                self.datagrams.push_back(Queued {
+                    link_time,
+                    flow,
+                    bytes: bytes.into(),
+                    charges: charges.into(),
+                });
                 self.bytes += bytes.len();
                 self.growth += bytes.len().cast_signed();
             }
@@ -125,12 +155,13 @@ impl Queue {
     }
 
     /// Returns how many it dropped.
-    pub fn drop_if_full(&mut self, link_time: Time) -> usize {
+    pub fn drop_if_full(&mut self, link_time: Time, machine: &mut impl Machine) -> usize {
         let is_full = link_time < self.full_until;
         let expired =
             self.datagrams.partition_point(|it| is_full && link_time - it.link_time >= FULL_TIMEOUT);
         if expired > 0 {
             let sent_bytes = self.total_bytes - self.bytes;
+            self.datagrams.range(..expired).for_each(|it| machine.handle_unsent(&it.charges, "full_link"));
             let bytes: usize = self.datagrams.drain(..expired).map(|queued| queued.bytes.len()).sum();
             (self.bytes, self.total_bytes) = (self.bytes - bytes, self.total_bytes - bytes);
             // A barrier ping that is dropped still stands for what the kernel has from before it.

@@ -34,6 +34,9 @@ pub trait Socket: Sized {
         counts: &mut UdpCounts,
     ) -> Vec<usize>;
 
+    /// See [`Udp::take_failed`].
+    fn take_failed(&mut self) -> Vec<usize>;
+
     /// See [`Udp::queued_bytes`].
     fn queued_bytes(&self) -> usize;
 
@@ -111,6 +114,10 @@ impl Socket for PathSocket {
         counts: &mut UdpCounts,
     ) -> Vec<usize> {
         self.udp.offer(datagrams, may_send, counts)
+    }
+
+    fn take_failed(&mut self) -> Vec<usize> {
+        self.udp.take_failed()
     }
 
     fn queued_bytes(&self) -> usize {

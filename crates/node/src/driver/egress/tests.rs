@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::net::SocketAddr;
 use std::rc::Rc;
 
-use ferry_protocol::Exit;
+use ferry_protocol::{Charge, Exit};
 use ferry_wire::NodeId;
 use ferry_wire::message::Message;
 
@@ -110,6 +110,10 @@ impl Socket for Fake {
         (taken..datagrams.len()).collect()
     }
 
+    fn take_failed(&mut self) -> Vec<usize> {
+        Vec::new()
+    }
+
     fn queued_bytes(&self) -> usize {
         self.0.queued.borrow()[self.1] * PACKET_BYTES
     }
@@ -127,12 +131,20 @@ impl Socket for Fake {
     }
 }
 
-/// What the egress last said of its barrier pings.
+/// What the egress last said of its barrier pings, and how many packets it has said were sent and were dropped.
 #[derive(Default)]
-struct Told(Option<[bool; 2]>);
+struct Told(Option<[bool; 2]>, [usize; 2]);
 
 impl Machine for Told {
     fn handle_message(&mut self, _: Time, _: NodeId, _: Message) {}
+
+    fn handle_sent(&mut self, charges: &[Charge]) {
+        self.1[0] += charges.len();
+    }
+
+    fn handle_unsent(&mut self, charges: &[Charge], _: &'static str) {
+        self.1[1] += charges.len();
+    }
 
     fn handle_unsent_barrier_pings(&mut self, _: EgressPath, queued_since: Time, on_host_since: Time) {
         self.0 = Some([queued_since, on_host_since].map(|since| since < Time::NEVER));
@@ -179,8 +191,9 @@ impl Bench {
     fn give(&mut self, packets: usize) -> &mut Self {
         for number in self.given.len()..self.given.len() + packets {
             let port = self.ports[number % self.ports.len()];
+            self.out.charges.push(Charge::default());
             self.given.push((port, self.host.now.get()));
-            self.out.egress.push(Exit { path: path(port), flow: None }, |bytes| {
+            self.out.egress.push(Exit { path: path(port), flow: None, charges: 1 }, |bytes| {
                 bytes.extend((number as u32).to_be_bytes());
                 bytes.extend([0; PACKET_BYTES - 4]);
             });
@@ -217,8 +230,7 @@ impl Bench {
         for _ in 0..span.as_millis() {
             self.give(percent);
             self.egress.send(&self.out, &mut self.told, || self.host.now.get());
-            self.out.egress.clear();
-            self.out.marked.clear();
+            self.out.clear_egress();
             self.stall(TURN);
         }
         self
@@ -526,4 +538,31 @@ fn the_departure_of_a_packet_that_the_worker_has_dropped_is_not_taken_for_the_ne
         drop_all(&mut bench);
         assert_eq!(answer_arp(&mut bench).give(5).run(ms(10), 0).arrived, 1 + 5);
     }
+}
+
+#[test]
+fn a_full_link_bills_what_it_carries_and_counts_the_rest_as_dropped() {
+    let mut bench = Bench::new(&[0]);
+    bench.run(ms(3000), 200).run(ms(1000), 0);
+    let [sent, dropped] = bench.told.1;
+    assert!(dropped > 0);
+    assert_eq!([sent, sent + dropped], [bench.arrived, bench.given.len()]);
+}
+
+#[test]
+fn a_datagram_that_the_kernel_will_not_send_is_not_billed() {
+    let next_hop = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+    let (mut egress, mut told) = (Egress::bind([127, 0, 0, 1].into()).unwrap(), Told::default());
+    let mut out = Outbox { leased_until: Time::NEVER, ..Outbox::default() };
+    let path = EgressPath { via: next_hop.local_addr().unwrap(), port: 0 };
+    for (bytes, charges) in [(100, 1), (70_000, 2), (100, 4)] {
+        out.egress.push(Exit { path, flow: None, charges }, |out| out.extend(vec![0; bytes]));
+        out.charges.extend(vec![Charge::default(); charges.into()]);
+    }
+    // The first may have to wait for the link address.
+    for turn in 0..1000 {
+        egress.send(&out, &mut told, || Time::ZERO + TURN * turn);
+        out.clear_egress();
+    }
+    assert_eq!(told.1, [5, 2]);
 }

@@ -10,7 +10,7 @@ use ferry_wire::{NodeId, Time};
 
 /// The reasons that lie in the packet and not in the tier. A tier on the internet meets these all day.
 /// Any reason that is not listed counts as harm, so a new one cannot go unseen.
-const STRAYS: [&str; 25] = [
+const STRAYS: &[&str] = &[
     "bad_address",
     "bad_checksum",
     "foreign_address",
@@ -23,9 +23,7 @@ const STRAYS: [&str; 25] = [
     "not_ipv4",
     "not_vxlan",
     "old_connection",
-    "port_quota",
     "rate_limited",
-    "rate_quota",
     "source_route",
     "tcp_flags",
     "tcp_window",

@@ -8,8 +8,9 @@ use std::time::Duration;
 
 use ferry_wire::log::Record;
 use ferry_wire::message::Order;
+use ferry_wire::table::Version;
 use ferry_wire::tenant::DEFAULT_NAME;
-use ferry_wire::traffic::{Account, AccountStatus, BatchId, Ledger, Recent, Report, Totals, Traffic};
+use ferry_wire::traffic::{Account, AccountStatus, Counts, Recent, Report, Totals, Traffic};
 use ferry_wire::{NodeId, Peer, TenantId, Time};
 
 use super::context::LeaderContext;
@@ -27,13 +28,16 @@ const SAMPLES_PER_REASON: usize = 8;
 const MOST_SAMPLED_REASONS: usize = 4096;
 const SAMPLES_LAST: Duration = Duration::from_secs(600);
 
+/// With its report's version.
+type Sample = (Option<Version>, Recent);
+
 #[derive(Default)]
 pub struct TrafficLog {
     /// Each node's last report, which includes its earlier ones as far as the log lacks them.
-    reported: BTreeMap<Peer, Vec<(BatchId, Ledger)>>,
+    reported: BTreeMap<Peer, Report>,
     log_at: Time,
     /// By account and reason, oldest first.
-    samples: BTreeMap<(Account, String), VecDeque<Recent>>,
+    samples: BTreeMap<(Account, String), VecDeque<Sample>>,
 }
 
 impl TrafficLog {
@@ -42,19 +46,17 @@ impl TrafficLog {
         for (account, packet) in &report.samples {
             let kept = self.samples.entry((*account, packet.reason.clone())).or_default();
             kept.drain(..kept.len().saturating_sub(SAMPLES_PER_REASON - 1));
-            kept.push_back(Recent {
-                unix_us: context.unix_us,
-                node: from.node.to_string(),
-                packet: packet.clone(),
-            });
+            let recent =
+                Recent { unix_us: context.unix_us, node: from.node.to_string(), packet: packet.clone() };
+            kept.push_back((report.version, recent));
         }
         if self.samples.len() > MOST_SAMPLED_REASONS {
-            let latest = |kept: &VecDeque<Recent>| kept.back().map_or(0, |it| it.unix_us);
+            let latest = |kept: &VecDeque<Sample>| kept.back().map_or(0, |(_, it)| it.unix_us);
             let mut times = Vec::from_iter(self.samples.values().map(latest));
             let median = *times.select_nth_unstable(MOST_SAMPLED_REASONS / 2).1;
             self.samples.retain(|_, kept| latest(kept) > median);
         }
-        self.reported.insert(from, report.batches.clone());
+        self.reported.insert(from, report.clone());
         let logged = *context.cluster.traffic.last_batches.get(&from.node)?;
         (report.batches.first()?.0 <= logged).then_some(Order::TrafficLogged(logged))
     }
@@ -67,20 +69,22 @@ impl TrafficLog {
         if !is_due || self.reported.is_empty() {
             return;
         }
-        let mut new = Totals::default();
-        // The log keeps no number for a node that has gone, so its last report may have been counted already.
+        let (mut new, accounts) = (Totals::default(), cluster.accounts());
+        // A log of format 9 keeps no number for a node that has gone, so its last report may have been counted already.
         let reported = std::mem::take(&mut self.reported).into_iter();
-        for (Peer { node, .. }, batches) in reported.filter(|&(from, _)| cluster.table.member(from).is_some())
+        for (Peer { node, .. }, Report { batches, version, .. }) in
+            reported.filter(|&(from, _)| cluster.table.member(from).is_some())
         {
             for (batch, ledger) in batches.iter().filter(|(batch, _)| !cluster.traffic.includes(node, *batch))
             {
-                new.ledger.add(ledger);
+                new.ledger.add_under(ledger, |account| accounts.current(account, version));
                 new.last_batches.insert(node, *batch);
             }
         }
         if !new.last_batches.is_empty() {
             self.log_at = now + LOG_EVERY.max(GAP_PER_ACCOUNT * new.ledger.0.len() as u32);
-            records.push(Record::Traffic(new));
+            // Another record of this write may end an account, or give it a new number.
+            records.insert(0, Record::Traffic(new));
         }
     }
 
@@ -90,49 +94,92 @@ impl TrafficLog {
         }
     }
 
-    /// Every account that has had a packet, but those of removed tenants.
+    /// Every account that has had a packet.
     pub fn all(&self, context: &LeaderContext) -> Traffic {
-        let mut accounts = self.statuses(context, context.cluster.traffic.ledger.0.keys().copied());
+        let mut accounts = statuses(context, self.rows(context));
         accounts.sort_by_cached_key(|it| (it.tenant.is_none(), it.tenant.clone()));
         Traffic { accounts }
     }
 
-    /// A few of those whose packets were lately discarded, and then of those that have carried the most bytes.
+    /// For the page, which has room for a few.
     pub fn busiest(&self, context: &LeaderContext) -> Vec<AccountStatus> {
-        let mut accounts = Vec::from_iter(&context.cluster.traffic.ledger.0);
-        accounts.sort_by_cached_key(|&(&account, counts)| {
-            let is_discarding = self.recent(context, account).next().is_some();
-            Reverse((is_discarding, counts.inbound.bytes.saturating_add(counts.outbound.bytes)))
-        });
-        self.statuses(context, accounts.into_iter().take(SHOWN).map(|(&account, _)| account))
+        statuses(context, busiest(self.rows(context)))
     }
 
-    fn recent(&self, context: &LeaderContext, account: Account) -> impl Iterator<Item = &Recent> {
+    fn rows<'a>(&'a self, context: &'a LeaderContext) -> Vec<Row<'a>> {
         let since_us = context.unix_us.saturating_sub(SAMPLES_LAST.as_micros() as u64);
-        let of_account =
-            self.samples.range((account, String::new())..).take_while(move |(it, _)| it.0 == account);
-        of_account.flat_map(|(_, kept)| kept).filter(move |it| it.unix_us >= since_us)
-    }
-
-    fn statuses(
-        &self,
-        context: &LeaderContext,
-        accounts: impl Iterator<Item = Account>,
-    ) -> Vec<AccountStatus> {
-        let named = context.cluster.table.config.tenants.iter().map(|named| (named.id, &*named.name));
-        let names = BTreeMap::from_iter(named.chain([(TenantId::DEFAULT, DEFAULT_NAME)]));
-        let status = |account| {
-            let (tenant, vip) = match account {
-                Account::Tenant(id) => (Some(names.get(&id)?.to_string()), None),
-                Account::Vip(address, protocol) => (None, Some((address, protocol))),
-                Account::Other => (None, None),
-            };
-            let (vip, protocol) = vip.unzip();
-            let mut recent = Vec::from_iter(self.recent(context, account).cloned());
-            recent.sort_by_key(|it| Reverse(it.unix_us));
-            let counts = context.cluster.traffic.ledger.0.get(&account)?.clone();
-            Some(AccountStatus { tenant, vip, protocol, counts, recent })
+        let accounts = context.cluster.accounts();
+        let row = |(&account, counts)| {
+            let samples =
+                self.samples.range((account, String::new())..).take_while(|(it, _)| it.0 == account);
+            let shown = samples.flat_map(|(_, kept)| kept).filter(|(version, it)| {
+                it.unix_us >= since_us && accounts.current(account, *version).is_some()
+            });
+            Row { account, counts, recent: shown.map(|(_, it)| it).collect() }
         };
-        accounts.filter_map(status).collect()
+        let ledger = context.cluster.traffic.ledger.0.iter();
+        ledger.filter(|&(&account, _)| accounts.is_open(account)).map(row).collect()
+    }
+}
+
+struct Row<'a> {
+    account: Account,
+    counts: &'a Counts,
+    recent: Vec<&'a Recent>,
+}
+
+/// Up to half are those that have lately discarded the most, and the rest have carried the most bytes. So neither kind hides the other.
+fn busiest(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort_by_cached_key(|it| Reverse((it.recent.len(), it.counts.discarded.values().max())));
+    let discarding = rows.iter().take(SHOWN / 2).take_while(|it| !it.recent.is_empty()).count();
+    let weight = |it: &Row| Reverse(it.counts.inbound.bytes.saturating_add(it.counts.outbound.bytes));
+    rows[discarding..].sort_by_key(weight);
+    rows.truncate(SHOWN);
+    rows.sort_by_key(weight);
+    rows
+}
+
+fn statuses(context: &LeaderContext, rows: Vec<Row>) -> Vec<AccountStatus> {
+    let named = context.cluster.table.config.tenants.iter().map(|named| (named.id, &*named.name));
+    let names = BTreeMap::from_iter(named.chain([(TenantId::DEFAULT, DEFAULT_NAME)]));
+    let status = |Row { account, counts, mut recent }: Row| {
+        let (tenant, vip) = match account {
+            Account::Tenant(id) => (Some(names.get(&id)?.to_string()), None),
+            Account::Vip(address, protocol) => (None, Some((address, protocol))),
+            Account::Other => (None, None),
+        };
+        let (vip, protocol) = vip.unzip();
+        recent.sort_by_key(|it| Reverse(it.unix_us));
+        let recent = recent.into_iter().cloned().collect();
+        Some(AccountStatus { tenant, vip, protocol, counts: counts.clone(), recent })
+    };
+    rows.into_iter().filter_map(status).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::packet::Protocol;
+    use ferry_wire::traffic::{Discarded, Volume};
+
+    use super::*;
+
+    #[test]
+    fn the_page_has_the_heaviest_account_and_the_most_refused_among_many_with_one_discard() {
+        let end = "192.0.2.1:1".parse().unwrap();
+        let (reason, protocol) = (String::new(), Protocol::Udp);
+        let packet = Discarded { reason, refused: true, protocol, source: end, destination: end };
+        let sample = Recent { unix_us: 0, node: String::new(), packet };
+        let kinds = [(1000, 1); 20].into_iter().chain([(1 << 30, 0), (0, 8)]);
+        let all = Vec::from_iter(kinds.map(|(bytes, samples)| {
+            (Counts { outbound: Volume { packets: 1, bytes }, ..Counts::default() }, samples)
+        }));
+        let rows = all.iter().zip(0..).map(|((counts, samples), id)| Row {
+            account: Account::Tenant(TenantId(id)),
+            counts,
+            recent: vec![&sample; *samples],
+        });
+        let shown = busiest(rows.collect());
+        let [heavy, refused] = [20, 21].map(|id| Account::Tenant(TenantId(id)));
+        assert_eq!((shown.len(), shown[0].account, shown[SHOWN - 1].account), (SHOWN, heavy, refused));
     }
 }

@@ -7,8 +7,8 @@ use ferry_sim::traffic::CLIENT;
 use ferry_sim::{Promise, Setup, Violation, ms, us};
 use ferry_wire::api::{Goal, Outcome};
 use ferry_wire::tenant::Tenant;
-use ferry_wire::traffic::Counts;
-use ferry_wire::{Side, SlotId};
+use ferry_wire::traffic::{Account, Counts};
+use ferry_wire::{Side, SlotId, TenantId};
 
 use crate::script::*;
 
@@ -202,4 +202,33 @@ fn a_dead_instances_slots_go_to_one_whose_log_has_not_stalled() {
     script.wait(s(2)).now(&[A], Harm::Crash, FOR_GOOD).wait(s(5));
     assert_eq!((script.serving(), script.world.cluster().past_moves.len()), (vec![2], 0));
     script.wait(s(14)).end();
+}
+
+/// The log says that their ports are free, so `ferry who` would name nobody for a packet that left later.
+#[test]
+fn flows_that_end_while_they_wait_for_their_lines_send_nothing() {
+    let mut script = logging(ms(4));
+    script.world.talking = false;
+    stall(script.wait(s(1)), A, ms(900));
+    (0..6).for_each(|_| _ = script.world.traffic.open(SlotId(0), true, true));
+    script.wait(ms(10)).configure(|config| config.tenants.apply(&[("acme".into(), None)].into()));
+    script.run_on(s(3));
+    let worker = script.world.nodes.iter().find(|node| A == node.id.into()).unwrap();
+    assert!(worker.counters().of_reason("flow_ended") >= 3);
+    let ledger = &script.world.cluster().traffic.ledger;
+    assert!(ledger.0[&Account::Tenant(TenantId::DEFAULT)].outbound.packets >= 3, "the others are sent");
+}
+
+/// Nobody can take its place, so it keeps its flows. The freeze is longer than their timeout and their ports' hold-down.
+#[test]
+fn a_packet_that_waited_through_a_freeze_leaves_with_its_flow_still_open_for_the_answer() {
+    let mut script = logging(ms(20));
+    script.world.talking = false;
+    script.now(&[B, C], Harm::Crash, FOR_GOOD).wait(s(5));
+    let timeout = script.world.setup.config.timeouts.udp;
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(3)).now(&[A], Harm::Freeze, timeout * 2).wait(timeout * 2 + s(2));
+    assert!(script.world.traffic.is_answered(flow));
+    script.world.traffic.talk_both_ways(flow);
+    assert_eq!((script.wait(s(1)).counter(A, "refused_total"), script.counter(A, "dropped_total")), (0, 0));
 }
