@@ -31,6 +31,7 @@ fn with_released_logs() -> Shell {
 fn logs(shell: &Shell) -> Vec<PathBuf> {
     let mut paths: Vec<_> =
         fs::read_dir(shell.dir().join("nat")).unwrap().map(|it| it.unwrap().path()).collect();
+    paths.retain(|path| !path.ends_with(".pruned"));
     paths.sort();
     paths
 }

@@ -15,6 +15,9 @@ use tracing::error;
 use super::chain::Chain;
 use super::{EXTENSION, Line, Troubles};
 
+const TAKEN_AWAY: &str =
+    "another program has deleted, renamed or truncated the open NAT log; leave that to `ferry prune`";
+
 pub struct OpenFile {
     dir: PathBuf,
     troubles: Arc<Troubles>,
@@ -64,7 +67,7 @@ impl OpenFile {
     /// Hands every line to the kernel, so that it outlasts this process.
     pub fn write(&mut self) -> io::Result<()> {
         if !self.is_intact()? {
-            self.replace()?;
+            self.replace(TAKEN_AWAY)?;
         }
         self.file.write_all_at(&self.tail[self.written..], self.tail_at + self.written as u64)?;
         self.written = self.tail.len();
@@ -88,7 +91,16 @@ impl OpenFile {
     pub fn restore_name(&mut self) -> io::Result<()> {
         let identity = |metadata: fs::Metadata| (metadata.dev(), metadata.ino());
         let is_there = fs::metadata(&self.path).ok().map(identity) == Some(identity(self.file.metadata()?));
-        if is_there { Ok(()) } else { self.replace() }
+        if is_there { Ok(()) } else { self.replace(TAKEN_AWAY) }
+    }
+
+    /// An error may stay with the descriptor, as when a file on NFS was deleted elsewhere or the disk was replaced. So after so
+    /// many `failures` in a row it tries another file, ever more seldom. A full disk would gain nothing by that.
+    pub fn handle_failure(&mut self, error: &io::Error, failures: u64) {
+        let is_full = matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded);
+        if !is_full && failures > 1 && (failures.is_power_of_two() || failures.is_multiple_of(60)) {
+            self.replace("the open NAT log keeps failing, so it goes on in a new file").ok();
+        }
     }
 
     /// Whether the file still has a name, and all that was written to it.
@@ -98,7 +110,7 @@ impl OpenFile {
     }
 
     /// Goes on in a copy. Nobody knows how much the other program had read, and a line may be in the logs twice.
-    fn replace(&mut self) -> io::Result<()> {
+    fn replace(&mut self, why: &str) -> io::Result<()> {
         let Self { path, mut file, .. } = self.create_next()?;
         let mut copy = || {
             self.file.rewind()?;
@@ -113,7 +125,7 @@ impl OpenFile {
         error!(
             was = %self.path.display(),
             now = %path.display(),
-            "another program has deleted, renamed or truncated the open NAT log; leave that to `ferry prune`"
+            "{why}"
         );
         self.troubles.errors.fetch_add(1, Relaxed);
         (self.path, self.file, self.written) = (path, file, 0);
@@ -125,6 +137,23 @@ impl OpenFile {
 mod tests {
     use super::*;
     use crate::nat_log::Entry;
+
+    #[test]
+    fn a_file_that_keeps_failing_is_replaced_and_no_line_is_lost() {
+        let dir = tempfile::tempdir().unwrap();
+        let mut open = OpenFile::create(dir.path(), Arc::default()).unwrap();
+        let line = Line { time: SystemTime::UNIX_EPOCH, entry: Entry::Alive };
+        (0..3).for_each(|_| open.append(&line));
+        open.save(File::sync_data).unwrap();
+        open.file = File::open(&open.path).unwrap();
+        open.append(&line);
+        for failures in 1..=2 {
+            let error = open.write().unwrap_err();
+            open.handle_failure(&error, failures);
+        }
+        open.write().unwrap();
+        assert_eq!(fs::read_to_string(&open.path).unwrap().lines().count(), 4);
+    }
 
     #[test]
     fn a_deleted_file_that_cannot_be_copied_does_not_stop_the_log() {

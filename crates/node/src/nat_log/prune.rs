@@ -7,13 +7,14 @@ use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io;
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt, fchown};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
 use super::files::{Encoding, LogFile};
+use super::retention::believed_time;
 
 /// A worker locks its file. One of the first release does not, so a file must also have been left alone for this long.
 const FINISHED_AFTER: Duration = Duration::from_hours(1);
@@ -41,21 +42,26 @@ impl Pruning {
         });
         // The oldest come first, so that on a full disk deleting makes room for compressing.
         files.sort_by_cached_key(|file| fs::metadata(&file.path).and_then(|it| it.modified()).ok());
+        let expired_before = self.keep.and_then(|keep| believed_time(dir, !self.dry_run).checked_sub(keep));
         for file in files {
-            if let Some(outcome) = self.prune(&file).transpose() {
+            if let Some(outcome) = self.prune(&file, expired_before).transpose() {
                 report(file.path, outcome);
             }
         }
         Ok(())
     }
 
-    fn prune(self, LogFile { path, encoding }: &LogFile) -> io::Result<Option<Pruned>> {
+    fn prune(
+        self,
+        LogFile { path, encoding }: &LogFile,
+        expired_before: Option<SystemTime>,
+    ) -> io::Result<Option<Pruned>> {
         let metadata = fs::symlink_metadata(path)?;
         let age = metadata.modified()?.elapsed().unwrap_or_default();
         let compressed = path.with_added_extension("gz");
         let action = if !metadata.is_file() || age < FINISHED_AFTER {
             return Ok(None);
-        } else if self.keep.is_some_and(|keep| age > keep) {
+        } else if Some(metadata.modified()?) < expired_before {
             Pruned::Deleted
         // If both exist, either may be a partial copy of the other. `ferry who` can read the two together.
         } else if *encoding == Encoding::Plain && !compressed.try_exists()? {

@@ -268,6 +268,19 @@ fn nothing_is_certain_between_a_step_and_the_one_that_undoes_it() {
     assert_eq!(ask(&[&log], 65), "1 60..70 Freed, gap 20..65");
 }
 
+/// The clock is 10 s behind until second 300, and is vouched for all along. At second 55 the flow truly had the port.
+#[test]
+fn a_step_shows_that_the_clock_was_wrong_before_it() {
+    let first =
+        [(0, clock(Some(0))), (1, took(1, true)), (40, opened(1)), (50, freed(1)), (100, has(&[SLOT], 0))];
+    let next = [(100, clock(Some(0))), (100, has(&[SLOT], 0)), (290, Entry::Alive)];
+    let step = [(300, Entry::Stepped { from: second(290) }), (999, Entry::Alive)];
+    let ask = |next: &[_], at| ask_assuming(None, &[&file(&first), &file(next)], at);
+    assert_eq!(ask(&next, 55), "nobody");
+    let stepped = [&next[..], &step].concat();
+    assert_eq!([55, 70].map(|at| ask(&stepped, at)), ["nobody, gap 44..65", "nobody"]);
+}
+
 /// The owner's clock is 30 s ahead from the start. At second 50 the port was truly the second client's.
 fn doubt_a_clock_that_was_wrong_all_along(clock_of_another_host: Entry) {
     let entries = two_holders().into_iter().map(|(at, entry)| (at, 30, entry));

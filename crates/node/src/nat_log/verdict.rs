@@ -17,6 +17,8 @@ use super::window::Window;
 const UNKNOWN_CLOCK_MARGIN: Duration = Duration::from_secs(5);
 /// For how long after an inheritance a dead owner's flow is named too, if its log does not say when it woke.
 const DOUBT: Duration = Duration::from_secs(120);
+/// A clock may be wrong for so long before its time service notices. systemd-timesyncd asks every 2,048 s at the least.
+const LONGEST_POLL: Duration = Duration::from_secs(2100);
 /// A flow whose first packet a move takes along is logged again by then.
 const REPEATED_WITHIN: Duration = Duration::from_secs(2);
 
@@ -140,7 +142,9 @@ impl History {
         let unheard_of = SlotHistory::default();
         let suspects: BTreeSet<_> = self.suspects(window.from).chain(self.suspects(window.until)).collect();
         let suspects = suspects.iter().map(|&slot| self.slots.get(&SlotId(slot)).unwrap_or(&unheard_of));
-        let clock_error = suspects.clone().map(|slot| slot.clock_error).max().unwrap_or_default();
+        let stepped_by = self.largest_step_near(window);
+        let clock_error =
+            suspects.clone().map(|slot| slot.clock_error).max().unwrap_or_default() + stepped_by;
         // The owners' clocks may have shown any of these times during the window.
         let shown = window.widened(clock_error);
         let mut candidates = self.holdings(shown, window);
@@ -163,7 +167,11 @@ impl History {
                 Doubt::CloseCall
             };
             let unsure = (changed && !is_sure).then_some((Gap { from: shown.from, until: shown.until }, why));
-            for (gap, why) in slot.doubts(known, until).chain(unsure).chain(self.unordered(slot, shown)) {
+            for (gap, why) in slot.doubts(known, until).chain(unsure).chain(self.unordered(
+                slot,
+                shown,
+                slot.clock_error + stepped_by,
+            )) {
                 gaps.push(gap);
                 doubts.insert(why);
             }
@@ -187,6 +195,14 @@ impl History {
             self.forwardings(shown).inspect(|_| _ = doubts.insert(Doubt::Forwarded)).unwrap_or_default();
         let holding = candidates.first().copied().filter(|likeliest| likeliest.overlap_ns(window) >= 0);
         Verdict { holding, candidates, dead: self.dead_during(window), forwards, gaps: merge(gaps), doubts }
+    }
+
+    /// A step shows that a clock was wrong by its size on one side of it, whatever its time service said. That host may have had
+    /// the port's slot by another of its files, so any host's step counts.
+    fn largest_step_near(&self, window: Window) -> Duration {
+        let near = window.widened(LONGEST_POLL);
+        let steps = self.steps.iter().filter(|step| step.from <= near.until && near.from <= step.until);
+        steps.filter_map(|step| step.until.duration_since(step.from).ok()).max().unwrap_or_default()
     }
 
     /// All that had the port at some moment of `within`, in the order of how well they fit `asked`.
@@ -250,7 +266,7 @@ impl History {
     }
 
     /// Whether a change that matters came so soon after a move that it may have been before one that the source wrote.
-    fn unordered(&self, slot: &SlotHistory, window: Window) -> Option<(Gap, Doubt)> {
+    fn unordered(&self, slot: &SlotHistory, window: Window, clock_error: Duration) -> Option<(Gap, Doubt)> {
         // A new owner that repeats the last one's line about a flow changes nothing.
         let is_repeat = |position: usize, at: SystemTime, flow| {
             let last = position.checked_sub(1).map(|it| self.changes[it]);
@@ -261,7 +277,7 @@ impl History {
         });
         let first = changes.clone().rfind(|&at| at <= window.from).unwrap_or(window.from);
         let changes = changes.filter(|&at| first <= at && at <= window.until);
-        let mut moves = slot.taken.iter().map(|&from| Gap { from, until: from + slot.clock_error * 2 });
+        let mut moves = slot.taken.iter().map(|&from| Gap { from, until: from + clock_error * 2 });
         let gap = moves.find(|gap| changes.clone().any(|at| gap.from <= at && at < gap.until))?;
         Some((gap, Doubt::CloseCall))
     }
