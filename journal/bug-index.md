@@ -147,8 +147,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [search-blames-leader](bugs/search-blames-leader.md): `vip add` said that no leader answered when a slot could not be searched
 - [shared-user](bugs/shared-user.md): on the runbook's hosts, a switch can read the coordinator's and the log's keys
 - [slow-kill](bugs/slow-kill.md): with a slow log, `ferry flow kill` ended nothing
-- [unconfirmed-in-force](bugs/unconfirmed-in-force.md): a change was called in force while the nodes of a lost log ignored it
 - [traffic-vip-form](bugs/traffic-vip-form.md): `ferry traffic --vip` rejected the form that it prints
+- [unconfirmed-in-force](bugs/unconfirmed-in-force.md): a change was called in force while the nodes of a lost log ignored it
 
 ## Configuration
 
@@ -302,8 +302,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [arp-probe-lost](bugs/arp-probe-lost.md): packets for an unresolved next hop are lost if ARP fails
 - [backlog-silences-hop](bugs/backlog-silences-hop.md): a worker's own backlog makes a healthy next hop silent, and its flows are reordered
 - [backlog-to-dead-hop](bugs/backlog-to-dead-hop.md): after a short cut, packets go to a next hop that is known to be dead
-- [bundle-downgrade](bugs/bundle-downgrade.md) (**open**): a next hop that goes back to bundles of version 1 loses a second of packets
 - [billed-unsent](bugs/billed-unsent.md): packets that never left were billed
+- [bundle-downgrade](bugs/bundle-downgrade.md) (**open**): a next hop that goes back to bundles of version 1 loses a second of packets
 - [dead-hop](bugs/dead-hop.md): flows leave a dead next hop after more than 1.5 s
 - [egress-drops](bugs/egress-drops.md): a worker drops the tier's own bursts on a link that has room for them
 - [full-link-blocks-drain](bugs/full-link-blocks-drain.md): traffic that fills a slow link keeps an instance from draining
@@ -535,12 +535,15 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [nat-log-outage](bugs/nat-log-outage.md): a power cut or a very long stall loses NAT log lines
 - [nat-log-sync](bugs/nat-log-sync.md): the NAT log repeats a failed sync as if that saved the data
 - [no-hourly-line](bugs/no-hourly-line.md): flows got no hourly line if their instances restarted more often than that
+- [prune-after-jump](bugs/prune-after-jump.md): a clock that jumped ahead deleted the NAT log
 - [sigterm-full-disk](bugs/sigterm-full-disk.md): an instance that exits drops its unwritten NAT log in silence
+- [stale-nat-log](bugs/stale-nat-log.md): a NAT log never left a file whose descriptor had gone bad
 - [stall-never-ends](bugs/stall-never-ends.md): a NAT log on a slow disk never came back from a stall
 - [stranded-spool](bugs/stranded-spool.md): a killed instance's last NAT log lines stay in memory
 - [tenant-fills-nat-log](bugs/tenant-fills-nat-log.md) (**open**): one host can fill the NAT log's disk, and so get everybody refused
 - [unlinked-log](bugs/unlinked-log.md): a worker goes on writing to a NAT log that has been deleted
 - [who-after-ended-flow](bugs/who-after-ended-flow.md): after the tier has ended one flow, `ferry who` is certain and wrong about other ports
+- [who-before-step](bugs/who-before-step.md): `ferry who` believed a clock that its own log showed to have been wrong
 - [who-clock](bugs/who-clock.md): after a step of the clock, `ferry who` is certain and wrong
 - [who-clone](bugs/who-clone.md): a second tier's logs make `ferry who` say that nobody had a live flow's port
 - [who-damaged](bugs/who-damaged.md): `ferry who` trusts a damaged file
