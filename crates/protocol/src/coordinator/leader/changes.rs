@@ -3,11 +3,11 @@
 use ferry_wire::api::Request;
 use ferry_wire::fenced::FencedNews;
 use ferry_wire::log::{Record, Verdict};
+use ferry_wire::witness::Memory;
 use ferry_wire::{InstanceId, NodeId, SwitchId};
 
 use super::admission::begin;
 use super::context::LeaderContext;
-use super::witnesses::Witnesses;
 use super::{configure, upgrade, vip_edits};
 use crate::coordinator::state::ClusterState;
 
@@ -20,7 +20,7 @@ const MAX_REASON_BYTES: usize = 4096;
 /// Decides a request for a change, and adds its records to a batch. For a VIP it also gives the differences.
 pub fn decide(
     context: &LeaderContext,
-    witnesses: &Witnesses,
+    memory_of: impl Fn(SwitchId) -> Option<Memory>,
     request: &Request,
     records: &mut Vec<Record>,
 ) -> (Verdict, Vec<String>) {
@@ -48,7 +48,9 @@ pub fn decide(
             return (Verdict::Killed(killed), Vec::new());
         }
         Request::Confirm { confirmation, .. } => super::confirmation::decide(context, confirmation),
-        Request::Forget { switch, .. } => forget(context, *switch, witnesses.is_blank(*switch)),
+        Request::Forget { switch, .. } => {
+            forget(context, *switch, matches!(memory_of(*switch), Some(Memory::Blank(_))))
+        }
         Request::ForgetInstance { instance, .. } => forget_instance(cluster, *instance),
         _ => unreachable!("what changes nothing has been answered"),
     };

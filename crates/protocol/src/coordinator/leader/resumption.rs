@@ -112,6 +112,12 @@ impl Resumption {
         }
     }
 
+    /// What a switch has last said that it remembers, if it has answered a roll call that is still open.
+    pub fn memory_of(&self, id: SwitchId) -> Option<Memory> {
+        let Self::CallsTheRoll(roll) = self else { return None };
+        Some(roll.switches.get(&id)?.memory)
+    }
+
     /// For a listed worker whose table the log accounts for.
     pub fn handle_report(&mut self, from: WorkerId) {
         if let Self::CallsTheRoll(roll) = self {

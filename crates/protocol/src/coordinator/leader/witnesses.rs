@@ -127,12 +127,9 @@ impl Witnesses {
         }
     }
 
-    /// Whether a switch has last said that it has no position.
-    pub fn is_blank(&self, id: SwitchId) -> bool {
-        self.switches
-            .get(&id)
-            .and_then(|it| it.answer)
-            .is_some_and(|it| matches!(it.memory, Memory::Blank(_)))
+    /// What a switch has last said that it remembers. The answers to a roll call come here only once that is over.
+    pub fn memory_of(&self, id: SwitchId) -> Option<Memory> {
+        Some(self.switches.get(&id)?.answer?.memory)
     }
 
     /// Whether this process of a switch has a position, so that it may join. A listed voter without one could not help
