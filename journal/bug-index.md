@@ -135,6 +135,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [keys-flag-ignored](bugs/keys-flag-ignored.md): without `--api`, a command ignored `--keys` and acted on the local tier
 - [kill-twice](bugs/kill-twice.md): a kill that was repeated with its key ended later connections
 - [lost-host](bugs/lost-host.md): a roll could not get past a host that never came back
+- [misleading-diagnoses](bugs/misleading-diagnoses.md) (**open**): some messages point at the wrong cause
 - [nat-log-tail](bugs/nat-log-tail.md): a killed instance loses the NAT log's last lines
 - [port-zero-taken](bugs/port-zero-taken.md): an instance that listens on port 0 sometimes exits as it starts
 - [replayed-key](bugs/replayed-key.md): a request that comes again with its key is told that nothing was changed
@@ -143,6 +144,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [roll-drained](bugs/roll-drained.md): a roll left all traffic on an instance that an operator had drained
 - [roll-fills](bugs/roll-fills.md): a roll filled an instance that an operator had drained
 - [roll-shrinks](bugs/roll-shrinks.md): a roll does not refill an instance that was once drained
+- [runbook-gaps](bugs/runbook-gaps.md) (**open**): some of the runbook's steps fail or are incomplete
 - [scale-hangs](bugs/scale-hangs.md): an operation never ended while the witnesses lacked the log
 - [search-blames-leader](bugs/search-blames-leader.md): `vip add` said that no leader answered when a slot could not be searched
 - [shared-user](bugs/shared-user.md): on the runbook's hosts, a switch can read the coordinator's and the log's keys
@@ -605,6 +607,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
 - [smuggled-vni](bugs/smuggled-vni.md): a tenant could send as another, and read another's packets
 - [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
+- [two-routers-fragments](bugs/two-routers-fragments.md) (**open**): fragments that come by two outside routers are never joined
 - [unchecked-joins](bugs/unchecked-joins.md): three kinds of joined packet were never checked, and could carry another tenant's bytes
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
 - [xdp-shared-filter](bugs/xdp-shared-filter.md): AF_XDP bypassed filters that it should have given way to
