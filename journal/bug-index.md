@@ -275,13 +275,19 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forged-odd-answers](bugs/forged-odd-answers.md): Forged packets in a resolver's name let finished lookups fill the pool
 - [forged-strays](bugs/forged-strays.md) (**open**): forged packets in a server's name keep tenants from that server
 - [full-slot](bugs/full-slot.md) (**open**): a connection is refused for want of a port while the pool has some free
+- [given-up-ipv6](bugs/given-up-ipv6.md): an IPv6 flow that was given up was ended in silence
 - [hairpin-late-answer](bugs/hairpin-late-answer.md): a late DNS answer passed in another VIP's name, and reached another tenant
+- [hairpin-listener](bugs/hairpin-listener.md): a tenant that listened to one of the tier's own VIPs was never told of a death
 - [hairpin-stream](bugs/hairpin-stream.md): A backend's stream to one tenant reached the next tenant that called the same VIP
 - [half-close](bugs/half-close.md): a half-closed connection died after four idle minutes
 - [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answered forged TCP segments with no limit
 - [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
+- [lost-refusal](bugs/lost-refusal.md) (**limit**): a client that gets none of its errors is remapped unawares
 - [martian-error](bugs/martian-error.md): an ICMP error from a martian address reached tenants
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
+- [paused-stream](bugs/paused-stream.md): a failover halved the wait for a stream that had paused
+- [renumbered-hairpin-listener](bugs/renumbered-hairpin-listener.md) (**open**): a tenant that listens to a VIP under another port is not told of a death
+- [renumbered-listener](bugs/renumbered-listener.md): a listener whose backend was shown another port was never told of a death
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
 - [retired-addresses-slow](bugs/retired-addresses-slow.md) (**open**): a large pool with many retired addresses makes new flows expensive
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
@@ -290,14 +296,18 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [router-hold](bugs/router-hold.md) (**limit**): a silent switch costs new flows until the router has left it
 - [same-first-number](bugs/same-first-number.md) (**open**): a device that reconnects from the same port and sequence number hangs for two hours
 - [same-mac](bugs/same-mac.md): a range's new holder with the same MAC address got the old holder's flows
+- [stale-notice](bugs/stale-notice.md): the error for an ended flow came after the next flow between its ends had begun
 - [steered-handshake](bugs/steered-handshake.md) (**open**): a retransmitted SYN went to another backend
 - [stray-syn-ack](bugs/stray-syn-ack.md): one stray SYN-ACK in 255 passed for the answer to a client's new SYN
 - [third-answer](bugs/third-answer.md) (**open**): only a server's first two different SYN-ACKs pass
 - [two-syn-acks](bugs/two-syn-acks.md): a client that acknowledged the first of two different SYN-ACKs was reset
 - [unanswered-strays](bugs/unanswered-strays.md): a ping to the tier, a tenant's echo reply and GRE got no answer
 - [unheard-challenge](bugs/unheard-challenge.md) (**open**): a port could not be used again if both ends lost its connection and neither heard a challenge
+- [untold-listeners](bugs/untold-listeners.md): refusals to a dead owner's listeners were rate limited
 - [vip-reflects](bugs/vip-reflects.md): every packet that a full VIP refused drew an answer
+- [woken-answer](bugs/woken-answer.md) (**open**): the answer to a woken owner's request can still pass for another flow's
 - [woken-owner](bugs/woken-owner.md) (**limit**): a fenced instance that wakes sends under its old mappings, beside its heir
+- [woken-two-vips](bugs/woken-two-vips.md): the answer to a woken owner's request passed in another VIP's name
 
 ## Next hops
 
@@ -671,6 +681,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
+- [old-snapshots](bugs/old-snapshots.md): an old copy of the log had an old count of deaths
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
@@ -680,3 +691,4 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
+- [woken-lost-log](bugs/woken-lost-log.md): a restored tier gave out the ports of an owner that was only paused

@@ -18,7 +18,11 @@ An independent test at 2c715550 removed a forward, with `timeouts.udp` at 5 s. A
 A former backend's port [may call out](removed-forward-blocks-port.md), so only a note of each ended flow tells an answer from a call. That note lasts for `timeouts.udp`, or two minutes if that is longer.
 
 ## A fix to try
-A longer note moves the line and does not remove it. To refuse the port for good would bring back the bug that the note mended. So this may be a limit, but that argument has not been checked.
+A longer note moves the line and does not remove it. To refuse the port for good would bring back the bug that the note mended. So this may be a limit, but the following argument has not been checked independently.
+
+Take two runs. In one, the host's old service resumes its stream to a client. In the other, a new program on the same port calls that address and port. The datagrams can be the same, after a silence of any length.
+So a tier that ever lets the port call that client translates the stream too, and one that never does refuses honest calls for ever.
 
 ## Tests
 - Expected to fail: the case `former-backend:paused` in `tools/promises/cases/former_backends.py`
+- Expected to fail: `nor_after_a_longer_one` in `crates/flows/tests/slot/former_vips.rs`

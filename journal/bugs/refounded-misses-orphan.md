@@ -17,10 +17,13 @@ The servers went on sending. 4 of 50 clients got another port with no error in o
 
 ## Cause
 By reading, the new tier folds a tenant that the old one did not. A server's packet and its client's then reach different slots, so the client's slot does not know of the stream. That this caused the one failure has not been shown.
+A new `hash_key` parts the two in the same way, and a test of the slots alone shows that every time. `ferry init` draws a new key unless the file has one.
 Also by reading, a tier that is founded anew does not wait out the longer lookups of format 8.
 
 ## A fix to try
 Have `ferry config` write each tenant's folding, so that a new tier keeps it.
 
 ## Tests
-None. The scene above failed in one run of four, so it cannot be expected to fail.
+- Expected to fail: `a_tier_that_takes_over_with_another_hash_key_tells_a_listener_too` in `crates/flows/tests/slot/listeners.rs`
+
+The scene above failed in one run of four, so it cannot be expected to fail.

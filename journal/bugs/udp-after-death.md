@@ -15,7 +15,7 @@ In both it sends the same datagram just under one timeout later, and its server 
 To open a flow remaps a live one in silence in the first run. So they must refuse, and in the second run that refuses a new flow.
 
 The proof covers a client's first packet. A retry from the same port is [admitted a second later](../decisions/refuse-once.md), but for the cases that [the design](../../docs/design/failover.md#udp-and-echoes) lists.
-That retry cannot be told from one whose refusal was lost on the way, or dropped by the client's firewall. Such a client gets its new port unawares, as it did before once the quarantine was over.
+That retry cannot be told from one whose refusal was lost on the way, or dropped by the client's firewall. Such a client [gets its new port unawares](lost-refusal.md).
 
 ## How it showed
 After a kill, the dead owner's slots refuse new DNS and NTP for 5 s, pings for a minute and other UDP for two, though the tier is empty. New connections may be refused only while capacity is short.

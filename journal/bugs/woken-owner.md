@@ -3,7 +3,7 @@ status = "limit"
 severity = "medium"
 breaks = ["B4", "B7"]
 when = "A machine is paused, and resumed after its slots have failed over."
-effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause. Until it is known to have stopped, new UDP in its former slots has an eighth of the ports, and none after four such failures of one slot. That does not guard against an owner that was fenced in format 8 or in a lost log, or at a backend that has two VIPs. There a late UDP answer can pass for another flow's."
+effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause. Until it is known to have stopped, new UDP in its former slots has an eighth of the ports, and none after four such failures of one slot."
 remedy = "Kill a paused machine instead of resuming it. Start a failed instance again at its address, or run `ferry forget --instance`."
 +++
 
@@ -48,8 +48,7 @@ No owner gives those [the first eighth of another order](../../docs/design/failo
 No fixed wait would do. A dead machine and a paused one are equally silent, and the successor does not know which ports it had. Whenever the successor takes one of them in the first case, the machine can wake just afterwards in the second.
 So it takes the machine's return, another process at its address, or an operator's word.
 
-The table does not list an owner that was fenced in format 8 or in a lost log. And a UDP flow that opened in format 8 may have a port in any eighth.
-The rule covers public ports only. If a woken owner sends a query to a backend that has two VIPs, the answer can pass in a flow that the same client port has by then opened to the other VIP, under the same identifier.
+The proof covers only the stale packets themselves. Where their answers can still pass for another flow's, that is [a bug](woken-answer.md).
 
 ## Cost
 Two readings of the clock a turn, and one reading and two uncontended locks for each call. A thread and a timer for each worker, which each renewal of the lease sets again. `SIGRTMIN` is taken. Not measured.

@@ -50,6 +50,12 @@ impl EarlierOwners {
             .then(|| self.since_clean.of(slot))
     }
 
+    /// Whether no earlier owner's UDP can have a port of this owner's first eighth. Deaths that the table lacks count too.
+    pub fn leave_first_eighth_free(&self, slot: SlotId, deaths: u8) -> bool {
+        let unknown = deaths.wrapping_sub(self.deaths.get(slot.index()).copied().unwrap_or(0));
+        self.since_clean.of(slot).saturating_add(unknown) < PORT_ORDERS
+    }
+
     /// Whether this owner is to say when the slot is clean.
     pub fn awaits_report(&self, slot: SlotId, deaths: u8) -> bool {
         self.deaths_since_clean(slot, deaths).is_some_and(|it| it > 0)

@@ -3,6 +3,9 @@
 //! UDP and echoes have no SYN, so an old flow would pass for a new one, and be remapped. Until all would have timed out,
 //! the successor opens one only for a client that it has refused.
 //!
+//! A UDP server may send again for one timeout more. Until then the successor refuses nobody for that, but gives out only
+//! the ports and backends that no such stream can have.
+//!
 //! Each packet is judged by when it reached the tier, since one that came in time may then have waited. And this lasts
 //! until the watermark has passed too, since only then has every such packet had its refusal.
 
@@ -16,7 +19,7 @@ use crate::Policy;
 use crate::clock::Deadline;
 use crate::earlier_owners::PortsInDoubt;
 use crate::key::Key;
-use crate::timeouts::{Class, IdleTimeouts, idle_timeouts};
+use crate::timeouts::{Class, IdleTimeouts, idle_timeouts, stream_may_resume_until};
 
 /// What a slot needs in order to let the clients of one class in beside its orphans.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -88,6 +91,22 @@ impl Quarantine {
         self.refuses.iter().map(|end| end.as_ns()).filter(|&end_ns| end_ns > now_ns).min()
     }
 
+    /// Whether a dead owner's stream may resume then in a flow of this class, at a port or from a backend that has not been noted.
+    pub fn expects_streams(&self, class: Class, at_ns: u64) -> bool {
+        let streaming: &[Class] = match class {
+            Class::Udp => &[Class::Udp],
+            Class::DnsNtp => &[Class::Udp, Class::DnsNtp],
+            Class::Tcp | Class::Echo => &[],
+        };
+        streaming.iter().any(|&class| {
+            let (refuses, timeout_ns) = (self.refuses[class as usize], self.timeouts[class as usize].as_ns());
+            // An orphan that was heard in the quarantine has outlived it. Later ones, which anyone can forge, do not count.
+            let unnoted = self.notes.map_or(0, |it| it[class as usize].unknown_ports.as_ns());
+            let ended = Deadline::after(unnoted.clamp(refuses.as_ns(), refuses.as_ns() + timeout_ns), 0);
+            !stream_may_resume_until(ended, timeout_ns).has_passed(at_ns)
+        })
+    }
+
     /// Which ports earlier owners still hold down, though this one does not know which they had.
     pub fn ports_in_doubt(&self, now_ns: u64) -> PortsInDoubt {
         if !self.first_eighth_held_down.has_passed(now_ns) {
@@ -138,8 +157,7 @@ impl Quarantine {
 
     /// Whether UDP for a dead owner's flow may still come to a port at which none has been seen.
     pub fn expects_udp(&self, at_ns: u64) -> bool {
-        !self.held_down.has_passed(at_ns)
-            || [Class::Udp, Class::DnsNtp].iter().any(|&it| self.is_in_force(it, at_ns))
+        !self.held_down.has_passed(at_ns) || self.expects_streams(Class::DnsNtp, at_ns)
     }
 
     /// Whether a packet that has no flow is likely to belong to one of the dead owner's.

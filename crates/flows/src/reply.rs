@@ -6,7 +6,7 @@
 //!
 //! A successor owes an answer to each of a dead owner's flows, and cannot tell those from forged ones. Once it has sent as
 //! many as it could owe, a VIP's clients have that rate for each of their networks. So a forger delays only his victim's answers.
-//! That is not so for a UDP client of a VIP. If it had no answer by the end of the quarantine, it would be remapped in silence.
+//! That is not so for a UDP client of a VIP. If it had no answer by the time that its flow is forgotten, it would be remapped in silence.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::time::Duration;

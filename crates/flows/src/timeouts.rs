@@ -5,7 +5,7 @@ use std::time::Duration;
 use ferry_wire::config::{Connectionless, Timeouts};
 use ferry_wire::packet::Protocol;
 
-use crate::clock::Timeout;
+use crate::clock::{Deadline, Timeout};
 use crate::queries::Queries;
 
 /// For its late packets. After that only its port's hold-down is remembered.
@@ -17,6 +17,12 @@ const LEAST_HOLD_DOWN_NS: u64 = 20_000_000_000;
 #[inline(always)]
 pub fn is_query_port(port: u16) -> bool {
     matches!(port, 53 | 123)
+}
+
+/// Until when a UDP server may send again for a flow that timed out at `ended`. An owner guards against that, and so does
+/// its successor.
+pub fn stream_may_resume_until(ended: Deadline, timeout_ns: u64) -> Deadline {
+    Deadline::after(ended.as_ns(), timeout_ns)
 }
 
 /// Flows that have one idle timeout.

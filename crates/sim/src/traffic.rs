@@ -96,6 +96,8 @@ pub enum Seen {
     },
     /// An ICMP error that answers no packet, but says that the tier has ended a flow. Only one for a client shows which.
     Ended(Option<usize>),
+    /// One that answers no packet either, but repeats a refusal to this flow's client.
+    Repeated(usize),
 }
 
 struct Connection {
@@ -569,6 +571,11 @@ impl Traffic {
             }
             _ => false,
         };
+        let is_repeat = match &sliced.transport {
+            Some(TransportSlice::Icmpv4(error)) => is_unprompted && error.code_u8() == 13,
+            Some(TransportSlice::Icmpv6(error)) => is_unprompted && error.code_u8() == 1,
+            _ => false,
+        };
         if is_unprompted && !matches!(destination.to_bits() & !0xFFFF, TENANTS | CLIENTS) {
             return Some(Seen::Ended(None));
         }
@@ -620,8 +627,11 @@ impl Traffic {
                     .find(|it| self.vni_of(it, to) == vni)?
                     .number;
                 let flow = std::iter::successors(Some(first), |&it| self.connections[it].successor).last()?;
-                let refusal = Seen::Refusal { flow, to, stamp: None };
-                return Some(if is_unprompted { Seen::Ended(Some(flow)) } else { refusal });
+                return Some(match is_unprompted {
+                    true if is_repeat => Seen::Repeated(flow),
+                    true => Seen::Ended(Some(flow)),
+                    false => Seen::Refusal { flow, to, stamp: None },
+                });
             }
         };
         let Sent { stamp, flow, .. } = self.sent.get(u32::from_be_bytes(*payload.first_chunk()?) as usize)?.0;
@@ -640,7 +650,7 @@ impl Traffic {
             Seen::Refusal { flow, .. } if self.retries && !self.connections[flow].flow.tcp => {}
             // Some hosts take no notice, which is how a flow could come to be remapped.
             Seen::Refusal { flow, .. } if self.dice.percent(50) => self.open.retain(|&open| open != flow),
-            Seen::Refusal { .. } | Seen::Ended(_) => {}
+            Seen::Refusal { .. } | Seen::Ended(_) | Seen::Repeated(_) => {}
             Seen::Passed { stamp, source, destination, .. } => {
                 let (sent @ Sent { flow, from, flags, .. }, end, acknowledges) = self.sent[stamp as usize];
                 let (connection, to) = (&mut self.connections[flow.number], from ^ 1);

@@ -3,13 +3,13 @@
 //! A paused machine can resume at any time, and then sends what it had in hand, from its old ports. So the table lists such a
 //! worker until it is known to have stopped, and meanwhile its successors keep off every port that it may have used for UDP.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
 use crate::table::{Applicant, PORT_ORDERS, RoutingTable, Version};
-use crate::{InstanceId, SlotId, WorkerId};
+use crate::{InstanceId, Owner, SlotId, WorkerId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FencedWorker {
@@ -43,6 +43,33 @@ impl RoutingTable {
     pub(crate) fn orders_that_may_wake(&self) -> BTreeSet<(SlotId, u8)> {
         let running = self.fenced_workers.iter().filter(|it| it.stopped_in.is_none());
         running.flat_map(|it| &it.slots).map(|&(slot, deaths)| (slot, deaths % PORT_ORDERS)).collect()
+    }
+
+    /// The workers that may yet wake and send, if this table's log is lost: those that are fenced, and those that have slots.
+    /// Another history counts deaths afresh, so only each slot's order is kept.
+    pub fn workers_that_may_outlive_log(&self) -> Vec<FencedWorker> {
+        let mut owned = BTreeMap::<Owner, Vec<_>>::new();
+        for ((slot, placement), &deaths) in self.placements().zip(&self.deaths) {
+            owned.entry(placement.owner).or_default().push((slot, deaths));
+        }
+        let owners = owned.into_iter().filter_map(|(owner, slots)| {
+            let Applicant { address, process, .. } = self.member(owner)?.applicant;
+            Some(FencedWorker { worker: owner.worker, address, process, slots, stopped_in: None })
+        });
+        let fenced = self.fenced_workers.iter().filter(|it| it.stopped_in.is_none()).cloned();
+        let mut all = Vec::from_iter(fenced.chain(owners));
+        all.iter_mut().flat_map(|it| &mut it.slots).for_each(|(_, deaths)| *deaths %= PORT_ORDERS);
+        all
+    }
+
+    /// Lists those of a later table of the lost log, in place of the backup's. Some may have joined this history already.
+    pub(crate) fn take_lost_logs_workers(&mut self, workers: &[FencedWorker]) {
+        self.fenced_workers = workers.to_vec();
+        for (worker, joined) in
+            Vec::from_iter(self.workers().map(|(it, member)| (it.worker, member.applicant)))
+        {
+            self.note_joined(worker, joined);
+        }
     }
 
     pub(crate) fn note_fenced(&mut self, worker: WorkerId, had: Applicant, slots: &[SlotId]) {

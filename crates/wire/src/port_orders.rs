@@ -16,15 +16,29 @@ pub const PORT_ORDERS: u8 = 4;
 /// A slot that has fewer ports gives UDP all of them, and so is never clean.
 pub const EIGHTHS: usize = 8;
 
+/// In place of a count, for a slot whose log may be an old copy, and so lack any number of deaths.
+const UNCOUNTED: u8 = PORT_ORDERS + 1;
+
 /// How far each slot's count of deaths has risen since it was last clean, up to [`PORT_ORDERS`]. It is empty while all are clean.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct DeathsSinceClean(Vec<u8>);
 
 impl DeathsSinceClean {
+    /// For a log that may have been rewound. An owner that outlives that can still report its slot clean.
+    pub(crate) fn uncounted(slots: usize) -> Self {
+        Self(vec![UNCOUNTED; slots])
+    }
+
+    /// Whether the slot may have had owners that the log does not know of, and has had no successor since.
+    pub(crate) fn is_uncounted(&self, slot: SlotId) -> bool {
+        self.of(slot) == UNCOUNTED
+    }
+
     /// For a tier in which any owner may have used any port.
-    pub fn unknown(slots: usize) -> Self {
-        Self(vec![PORT_ORDERS; slots])
+    pub(crate) fn doubt_all(&mut self, slots: usize) {
+        self.0.resize(slots, 0);
+        self.0.iter_mut().for_each(|count| *count = PORT_ORDERS.max(*count));
     }
 
     pub fn are_all_clean(&self) -> bool {

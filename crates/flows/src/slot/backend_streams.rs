@@ -12,6 +12,7 @@ use std::time::Duration;
 use ferry_wire::Network;
 
 use super::Slot;
+use super::eighths::service_port;
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::key::{Key, Tuple};
@@ -137,13 +138,26 @@ impl Slot {
         cx: &Context,
     ) -> bool {
         let record = self.table.get(place);
-        if !record.counts_queries()
-            || lookup.is_error
-            || !may_be_misdelivered(&record.flow, self.aliases(), &cx.policy)
-        {
+        if !record.counts_queries() || lookup.is_error {
             return false;
         }
         let (queries, id) = (record.tcp.queries(), Id::of(datagram, record.flow.server().port()));
+        let may_be_for_earlier_owner = || {
+            let (flow, policy) = (&record.flow, &cx.policy);
+            let [_, vip, backend] = flow.all_ends().map(|end| self.aliases().real(end));
+            self.expects_streams(Class::DnsNtp, now_ns, cx) && self.has_shared_backend(flow, policy)
+                || !flow.is_renumbered()
+                    && self.may_answer_woken_owner(service_port(flow.inside(), backend), vip, policy)
+        };
+        if !id.is_some_and(|id| queries.claims(id, || false))
+            && record.is_lookup()
+            && may_be_for_earlier_owner()
+        {
+            return true;
+        }
+        if !may_be_misdelivered(&record.flow, self.aliases(), &cx.policy) {
+            return false;
+        }
         if queries.is_on_reused_port() && self.has_backends_stream(&lookup.key, now_ns, cx) {
             let pair = self.pair_of(&lookup.key, &cx.policy);
             return !id.is_some_and(|id| {

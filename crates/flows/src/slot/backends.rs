@@ -7,7 +7,6 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::SlotId;
 use ferry_wire::config::{Affinity, FIRST_PORT};
 use ferry_wire::packet::{Protocol, icmp};
 
@@ -25,6 +24,7 @@ use crate::record::{Flow, Record};
 use crate::service_ports::is_always_a_service;
 use crate::table::Place;
 use crate::tcp::{Segment, Tracker};
+use crate::timeouts::Class;
 use crate::{Cause, Context, Discard, Lookup, balance};
 
 /// How long a draining backend may leave a client's retransmissions unanswered. Linux sends three more in that time.
@@ -55,6 +55,9 @@ impl Slot {
     ///
     /// A successor knows of no earlier lookup, so it passes over a backend that may still answer one for another VIP. A backend
     /// that has only ever had this VIP is safe for it, whatever that still sends.
+    ///
+    /// An earlier owner that is only paused may send a request for another VIP at any time, from the client's own port. So
+    /// until it has stopped, a shared backend is treated as if it did see that port. Nobody is refused for that alone.
     pub(super) fn choose_backend(
         &mut self,
         key: &Key,
@@ -77,12 +80,25 @@ impl Slot {
         let heard_ns = self.heard_before_ns(key.class(), now_ns, cx);
         let is_vips_own =
             |backend| self.sends_only_for((network, backend), [connection.source, vip.address], &cx.policy);
+        let is_shared =
+            |backend| self.may_have_served_other_vip(service_port(network, backend), vip.address, &cx.policy);
+        let may_meet_stream = self.may_meet_unknown_stream(key, opening, now_ns, cx);
         let is_trusted = |backend| {
             key.kind != Kind::BalancedUdp
                 || self.quarantine.trusts(service_port(network, backend), vip.address, heard_ns, &cx.policy)
                     && (orphans != Orphans::Unknown || is_vips_own(backend))
+                    && !(may_meet_stream && is_shared(backend))
         };
-        let may_be_orphan = orphans != Orphans::None;
+        let is_inherited_udp = key.kind == Kind::BalancedUdp && self.deaths > 0;
+        let is_from_pool = || cx.policy.is_in_pool(connection.source.ip());
+        // A client that is no orphan's may have its own paused stream back.
+        let must_avoid_stream = |backend| match orphans {
+            Orphans::None => {
+                cx.policy.udp_backends.has_other_vip(service_port(network, backend), vip.address)
+                    || is_from_pool()
+            }
+            Orphans::Noted | Orphans::Unknown => !is_vips_own(backend),
+        };
         let best = |usable: &dyn Fn(SocketAddr) -> bool| match service.affinity {
             Affinity::None => best_of(&|backend| usable(backend) && is_trusted(backend)),
             Affinity::ClientIp => {
@@ -92,10 +108,19 @@ impl Slot {
         let is_free = |backend, query_id, gives_way: fn(&Record) -> bool| {
             let flow = to(self.aliases().of(backend, &hasher));
             self.rival(&flow, replaced, now_ns, cx).is_none_or(gives_way)
-                && !(may_be_orphan && self.has_orphan(&flow, backend, now_ns, cx) && !is_vips_own(backend))
+                && !(is_inherited_udp
+                    && self.has_orphan(&flow, backend, now_ns, cx)
+                    && must_avoid_stream(backend))
                 && !self.meets_other_vips_stream(&flow, backend, query_id, now_ns, cx)
         };
-        let unchanged = best(&|it| is_free(it, None, |_| false))
+        // A port of the pool has too few others to take its place.
+        let is_safe = |backend| {
+            !is_inherited_udp
+                || !self.may_answer_woken_owner(service_port(network, backend), vip.address, &cx.policy)
+                || is_from_pool()
+        };
+        let unchanged = best(&|it| is_safe(it) && is_free(it, None, |_| false))
+            .or_else(|| best(&|it| is_free(it, None, |_| false)))
             .or_else(|| best(&|it| is_free(it, None, Record::is_closed)));
         let unchanged = unchanged.or_else(|| {
             let may_share = key.kind == Kind::BalancedUdp && cx.policy.is_in_pool(connection.source.ip());
@@ -107,14 +132,17 @@ impl Slot {
         let why_none = || if best_of(&|_| true).is_some() { Discard::Quarantine } else { Discard::NoBackend };
         let Candidate { address: backend, number, .. } =
             unchanged.or_else(|| best(&|_| true)).ok_or_else(why_none)?;
+        let prefers_other_port = !is_safe(backend);
         let mut flow = to(self.ports.aliases.pin(backend, &hasher));
         if unchanged.is_none() {
             // A lost flow's client must not go on with its backend under another port.
-            let is_orphan = may_be_orphan && self.has_orphan(&flow, backend, now_ns, cx);
+            let is_orphan = orphans != Orphans::None && self.has_orphan(&flow, backend, now_ns, cx);
             flow = (!is_orphan)
                 .then(|| self.renumber(flow, now_ns, cx))
                 .flatten()
                 .ok_or(Discard::BackendClash)?;
+        } else if prefers_other_port {
+            flow = self.renumber(flow, now_ns, cx).unwrap_or(flow);
         }
         cx.count_balanced(number);
         Ok(flow)
@@ -176,18 +204,21 @@ impl Slot {
         for _ in 0..PORTS_TRIED {
             cx.port_searches.take(cx.now, searches_per_s).then_some(())?;
             // If the client came through the NAT, any port of the pool may be another tenant's.
-            let is_free = |client: SocketAddr| client.port() < FIRST_PORT || !is_from_pool;
+            let is_free = |client: SocketAddr| {
+                client != connection.source && (client.port() < FIRST_PORT || !is_from_pool)
+            };
             let source = clients
                 .find(|&client| is_free(client) && cx.policy.slot_of_client(client, home) == self.id)?;
             let flow = flow.with_port_at_backend(source.port());
-            let seen = Key { tuple: Tuple { source: flow.client_at_backend(), ..opening.tuple }, ..opening };
+            let (class, policy) = (opening.class(), &cx.policy);
             if self.rival(&flow, None, now_ns, cx).is_none()
-                && !self.may_be_orphan(
-                    &seen,
-                    seen.class(),
-                    self.settled_ns(seen.class(), now_ns, cx),
-                    &cx.policy,
+                && !self.may_be_backends_orphan(
+                    &flow.server_key(),
+                    class,
+                    self.settled_ns(class, now_ns, cx),
+                    policy,
                 )
+                && (class == Class::Tcp || !self.has_orphan(&flow, backend, now_ns, cx))
                 && !self.meets_other_vips_stream(&flow, backend, None, now_ns, cx)
             {
                 return Some(flow);
@@ -332,11 +363,4 @@ fn is_query_for_old_backend(
             .vips
             .get(aliases.real(flow.server()), flow.kind)
             .is_some_and(|it| !it.candidates.is_empty())
-}
-
-/// Tells the client of a connection that has timed out because its draining backend left it waiting.
-pub(super) fn reset_if_unanswered(slot: SlotId, record: &Record, aliases: &Aliases, cx: &mut Context) {
-    if record.tcp.retransmits_in_vain() {
-        cx.announce_end(slot, record, aliases, Cause::Unanswered);
-    }
 }

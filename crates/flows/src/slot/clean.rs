@@ -3,6 +3,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
+use ferry_wire::config::ServicePort;
 use ferry_wire::table::PORT_ORDERS;
 use ferry_wire::{Network, SlotId};
 
@@ -10,7 +11,7 @@ use super::eighths::{has_uncovered_backend, is_in_others_eighth, service_port};
 use super::{CleanSearch, Slot};
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
-use crate::key::{Key, Kind, Way};
+use crate::key::{Key, Kind, Tuple, Way};
 use crate::ports::Ports;
 use crate::record::{Flow, Record};
 use crate::timeouts::Class;
@@ -44,6 +45,31 @@ impl Slot {
     ) -> bool {
         self.knows_backends_for(client, policy)
             && !policy.udp_backends.has_other_vip(service_port(network, backend), vip)
+    }
+
+    /// Whether a backend's packet is for the port that its client has. The dead owner may have shown it another.
+    pub(super) fn shows_clients_own_port(&self, answer: &Key, policy: &Policy) -> bool {
+        let Tuple { source: backend, destination: client } = self.aliases().real_tuple(answer.tuple);
+        self.knows_backends_for(client, policy)
+            && !policy.udp_backends.is_shared(service_port(answer.network, backend))
+    }
+
+    /// Whether the backend may have been sending here for another VIP, before the last death.
+    pub(super) fn may_have_served_other_vip(
+        &self,
+        backend: ServicePort,
+        vip: SocketAddr,
+        policy: &Policy,
+    ) -> bool {
+        policy.udp_backends.has_other_vip(backend, vip)
+            || policy.udp_backends.follows_lost_log
+                && !policy.earlier_owners.leave_first_eighth_free(self.id, self.deaths)
+    }
+
+    /// The same for an open flow's.
+    pub(super) fn has_shared_backend(&self, flow: &Flow, policy: &Policy) -> bool {
+        let [_, vip, backend] = flow.all_ends().map(|end| self.aliases().real(end));
+        self.may_have_served_other_vip(service_port(flow.inside(), backend), vip, policy)
     }
 
     /// A port of the pool may have been another tenant's when its backend began to send to it.

@@ -22,12 +22,13 @@ impl Slot {
     /// Which eighths of the ports a new flow may have, by their positions in this owner's order.
     ///
     /// No owner gives UDP or an echo the first eighth of another order. So a successor has its own first eighth to itself, and
-    /// keeps to that while an earlier owner's hold-downs last, while that owner may wake, or while it may have unknown orphans.
-    /// TCP has its sequence numbers.
+    /// keeps to that while an earlier owner's hold-downs last, while that owner may wake, or while it may have unknown orphans
+    /// or streams. TCP has its sequence numbers.
     pub(super) fn eighths_for(
         &self,
         class: Class,
         orphans: Orphans,
+        may_meet_stream: bool,
         now_ns: u64,
         policy: &Policy,
     ) -> &'static [usize] {
@@ -39,7 +40,14 @@ impl Slot {
         // A slot that lacks some eighths could reach only some servers. So it keeps none, and its successor has none to itself.
         let keeps_none =
             class == Class::Udp && !is_udp_brief(policy) && policy.pool.ports_of(self.id) < EIGHTHS;
-        match self.quarantine.ports_in_doubt(now_ns).max(of_fenced) {
+        let of_streams = match may_meet_stream {
+            false => PortsInDoubt::None,
+            true if !keeps_none && policy.earlier_owners.leave_first_eighth_free(self.id, self.deaths) => {
+                PortsInDoubt::AllButFirstEighth
+            }
+            true => PortsInDoubt::All,
+        };
+        match self.quarantine.ports_in_doubt(now_ns).max(of_fenced).max(of_streams) {
             PortsInDoubt::None if orphans == Orphans::Unknown => &[0],
             PortsInDoubt::None if keeps_none => ALL,
             _ if keeps_none && of_fenced != PortsInDoubt::None => &[],
@@ -47,6 +55,18 @@ impl Slot {
             PortsInDoubt::AllButFirstEighth => &[0],
             PortsInDoubt::None => NO_SUCCESSORS_FIRST,
         }
+    }
+
+    /// Whether an earlier owner may yet wake with a request to this backend for another VIP, or has done so within a hold-down.
+    pub(super) fn may_answer_woken_owner(
+        &self,
+        backend: ServicePort,
+        vip: SocketAddr,
+        policy: &Policy,
+    ) -> bool {
+        self.deaths > 0
+            && policy.earlier_owners.ports_in_doubt(self.id, self.deaths) != PortsInDoubt::None
+            && policy.udp_backends.has_other_vip(backend, vip)
     }
 }
 

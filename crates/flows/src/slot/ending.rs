@@ -10,6 +10,7 @@
 use ferry_wire::packet::Protocol;
 
 use super::Slot;
+use super::expiry::end_flow;
 use crate::clock::Deadline;
 use crate::record::Flow;
 use crate::table::Place;
@@ -64,13 +65,12 @@ impl Slot {
 
     /// Ends a flow, and has both its ends told. Its port is held down like that of any other.
     pub(super) fn end(&mut self, place: Place, cause: Cause, now_ns: u64, cx: &mut Context) {
-        let record = *self.table.get(place);
-        cx.announce_end(self.id, &record, self.aliases(), cause);
+        let record = self.table.get(place);
         if record.flow.kind.protocol() == Protocol::Tcp && !record.is_closed() {
             // The hold-down of an open connection counts from its deadline, which may be hours away.
             self.table.update(place, |record| record.deadline = Deadline::after(now_ns, 0));
         }
-        self.remove(place, now_ns, cx);
-        cx.note_cause(&record.flow, cause);
+        let (ending, record) = (self.ending(), self.table.remove(place));
+        end_flow(ending, &mut self.ports, &mut self.quarantine, &record, Some(cause), now_ns, cx);
     }
 }

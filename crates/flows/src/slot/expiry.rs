@@ -3,12 +3,12 @@
 use ferry_wire::SlotId;
 
 use super::eighths::would_surprise_successor;
-use super::{Slot, backend_streams, backends, clean, free_port};
-use crate::Context;
+use super::{Slot, backend_streams, clean, free_port};
 use crate::ports::Ports;
 use crate::quarantine::Quarantine;
 use crate::record::Record;
 use crate::table::Place;
+use crate::{Cause, Context};
 
 impl Slot {
     /// Forgets flows whose time is up, looking at about `budget` records. Returns whether it finished a
@@ -31,8 +31,9 @@ impl Slot {
         self.answered_ns = self.answered_ns.max(cx.watermark_ns(now_ns));
         let ending = self.ending();
         self.table.expire(cx.due(now_ns), budget, |record| {
-            backends::reset_if_unanswered(self.id, &record, &self.ports.aliases, cx);
-            end_flow(ending, &mut self.ports, &mut self.quarantine, &record, now_ns, cx)
+            // Its draining backend has left its client waiting.
+            let cause = record.tcp.retransmits_in_vain().then_some(Cause::Unanswered);
+            end_flow(ending, &mut self.ports, &mut self.quarantine, &record, cause, now_ns, cx)
         })
     }
 
@@ -41,7 +42,8 @@ impl Slot {
     }
 
     pub(super) fn remove(&mut self, place: Place, now_ns: u64, cx: &mut Context) {
-        end_flow(self.ending(), &mut self.ports, &mut self.quarantine, &self.table.remove(place), now_ns, cx);
+        let (ending, record) = (self.ending(), self.table.remove(place));
+        end_flow(ending, &mut self.ports, &mut self.quarantine, &record, None, now_ns, cx);
     }
 }
 
@@ -53,15 +55,20 @@ pub(super) struct Ending {
     lapsed_by_ns: u64,
 }
 
-/// For a flow that ends here, unlike one that a patch says has ended at the source.
+/// Every flow that ends here does so through this, unlike one that a patch says has ended at the source. If it has a
+/// `cause`, its ends do not expect that, and are told.
 pub(super) fn end_flow(
     Ending { slot, deaths, lapsed_by_ns }: Ending,
     ports: &mut Ports,
     quarantine: &mut Quarantine,
     record: &Record,
+    cause: Option<Cause>,
     now_ns: u64,
     cx: &mut Context,
 ) {
+    if let Some(cause) = cause {
+        cx.announce_end(slot, record, &ports.aliases, cause);
+    }
     if would_surprise_successor(&record.flow, &ports.aliases, slot, deaths, &cx.policy) {
         quarantine.hold_down_successors_port(record.held_down_until(&cx.policy.waits, cx.age_error));
     }
@@ -75,5 +82,8 @@ pub(super) fn end_flow(
         cx.quotas.note_port(slot, &record.flow, -1);
     }
     cx.note_port(slot, &record.flow, &ports.aliases, false);
+    if let Some(cause) = cause {
+        cx.note_cause(&record.flow, cause);
+    }
     free_port(ports, &record.flow, &cx.policy.pool);
 }

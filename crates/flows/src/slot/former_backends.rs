@@ -94,6 +94,7 @@ impl Slot {
             || self.ports.streams.contains(of_client(key.tuple, &cx.policy), earliest_ns)
             || role != PortRole::Quiet
                 && (self.deaths > 0 && earliest_ns < CLIENT_IS_KEPT_NS
-                    || self.may_be_backends_orphan(key, earliest_ns, &cx.policy))
+                    || self.may_be_paused_stream(key, earliest_ns, &cx.policy)
+                    || self.may_be_backends_orphan(key, Class::Udp, earliest_ns, &cx.policy))
     }
 }

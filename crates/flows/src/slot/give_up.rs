@@ -104,14 +104,11 @@ impl Slot {
                 // Its port is held down as if the last packet that a silent switch can have had been this flow's.
                 let renewed = Deadline::after(left_ns, lifetime_ns(&record));
                 record.deadline = std::cmp::max_by_key(record.deadline, renewed, |it| it.as_ns());
-                end_flow(ending, &mut self.ports, &mut self.quarantine, &record, now_ns, cx);
-                has_ended_some = true;
                 // A connection needs no word, since its next segment is reset.
-                if record.flow.kind.protocol() != Protocol::Tcp {
-                    cx.announce_end(self.id, &record, &self.ports.aliases, Cause::GivenUp);
-                    can_tell.set(cx.room_to_announce() > 0);
-                    cx.note_cause(&record.flow, Cause::GivenUp);
-                }
+                let cause = (record.flow.kind.protocol() != Protocol::Tcp).then_some(Cause::GivenUp);
+                end_flow(ending, &mut self.ports, &mut self.quarantine, &record, cause, now_ns, cx);
+                can_tell.set(cx.room_to_announce() > 0);
+                has_ended_some = true;
             });
         }
         if has_ended_some {

@@ -1,7 +1,7 @@
 //! When a VIP may have the UDP of a port that it has taken from the pool.
 //!
 //! The server of an earlier flow may still send to that port, and after a failover any early sender may be one. Some never
-//! stop. A slot has only digests of them, so it watches the port for a timeout to learn who they are.
+//! stop. A slot has only digests of them, so it learns who they are by watching the port until all that it has noted would have run out.
 
 use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
@@ -40,9 +40,8 @@ impl Slot {
         }
         let timeout_ns = |class| self.quarantine.timeout_ns(class, policy);
         let until = Deadline::after(now_ns, timeout_ns(Class::Udp).max(timeout_ns(Class::DnsNtp)));
-        if !self.ports.expects_udp(port, until.as_ns(), policy) {
-            watches.insert(port, Watch { taken_at, until, senders: BTreeSet::new() });
-        }
+        let until = std::cmp::max_by_key(until, self.ports.expects_udp_until(port, policy), |it| it.as_ns());
+        watches.insert(port, Watch { taken_at, until, senders: BTreeSet::new() });
         if watches.len() > policy.pool.held.len() {
             watches.retain(|port, _| policy.pool.held.contains(port));
         }

@@ -7,6 +7,7 @@ use super::Slot;
 use super::refusals::Orphans;
 use crate::key::Key;
 use crate::queries::Queries;
+use crate::record::Flow;
 use crate::table::Place;
 use crate::timeouts::Class;
 use crate::{Context, Discard};
@@ -29,10 +30,12 @@ impl Slot {
             (true, false) => {
                 let class = self.quarantine.class_of(key, false, &cx.policy);
                 let heard_ns = self.heard_before_ns(class, now_ns, cx);
-                // The lookup's port was not chosen to avoid unknown orphans.
+                // The lookup's port was not chosen to avoid unknown orphans or streams.
                 match self.admit(key, class, heard_ns, now_ns, cx)? {
-                    Orphans::Unknown => Err(Discard::Quarantine),
-                    Orphans::None | Orphans::Noted => Ok(()),
+                    Orphans::None | Orphans::Noted if !self.may_have_stream(&record.flow, now_ns, cx) => {
+                        Ok(())
+                    }
+                    _ => Err(Discard::Quarantine),
                 }
             }
             // Any packet of a VPN may look like a query by chance. Two in a row show a resolver.
@@ -46,5 +49,20 @@ impl Slot {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether a dead owner's stream may resume at this lookup's port, or from its backend.
+    fn may_have_stream(&self, flow: &Flow, now_ns: u64, cx: &Context) -> bool {
+        let policy = &cx.policy;
+        let is_out_of_reach = || {
+            if flow.kind.is_nat() {
+                let order = policy.port_order(self.id, flow.kind, flow.server(), self.deaths);
+                let steps = self.eighths_for(Class::DnsNtp, Orphans::None, true, now_ns, policy);
+                steps.iter().any(|&step| order[step].has(flow.mapping(), &policy.pool))
+            } else {
+                !self.has_shared_backend(flow, policy)
+            }
+        };
+        self.expects_streams(Class::DnsNtp, now_ns, cx) && !is_out_of_reach()
     }
 }

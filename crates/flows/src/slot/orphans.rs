@@ -7,17 +7,24 @@
 //! rest by group: a flood bars more flows, and takes no more memory.
 //!
 //! A server may never fall silent. So a client that [has been refused](super::refusals) may have a flow all the same, and
-//! after the quarantine a slot holds down each port to which an orphan sends.
+//! a slot holds down each port to which an orphan sends, for as long as the flow's owner would have.
+//!
+//! An orphan must be found from its client's next packet. So one whose backend may have been shown another port is noted
+//! by its host. The next packet of a client that came through the NAT may go to any slot, so that client is told at once.
 
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
+use ferry_wire::Network;
+use ferry_wire::packet::Protocol;
+
 use super::Slot;
+use super::eighths::service_port;
 use crate::aliases::Aliases;
 use crate::clock::Deadline;
 use crate::hash::scale;
-use crate::key::{Key, Tuple, Way};
+use crate::key::{Key, Kind, Tuple, Way};
 use crate::tcp::Tracker;
-use crate::timeouts::Class;
+use crate::timeouts::{Class, stream_may_resume_until};
 use crate::{Context, Policy};
 
 /// Their digests lie among those of the streams, and so move with the slot.
@@ -26,6 +33,9 @@ const GROUP: u8 = 3;
 const HOST: u8 = 4;
 /// A public port to which some orphan sends that there was no room to tell apart.
 const ANY_ORPHANS_PORT: u8 = 9;
+/// A port of the pool and a backend, whose client has just been told that their flow is lost.
+const HAIRPIN_TOLD: u8 = 0x8E;
+const LONGEST_TELLING_GAP_NS: u64 = 1_000_000_000;
 /// Until a slot has noted this many, it notes a new one by its end, and then by its host.
 const MOST_TOLD_APART: [u32; 2] = [1 << 12, 1 << 13];
 const GROUPS: u64 = 1 << 13;
@@ -34,19 +44,90 @@ const GROUPS: u64 = 1 << 13;
 /// public ports than this may note as many as it has, since each can have had a flow. Beyond that it holds a port down
 /// towards all servers that have orphans. Of backends' orphans it may note as many as it has room for flows.
 const MOST_NOTES: u32 = 1 << 12;
+/// So much of a packet's wait still counts as its orphan's life. It must exceed [`Context::age_error`], since the orphan's
+/// later packets pass for strays until the watermark is that far behind.
+const ORPHANS_MARGIN_NS: u64 = 2_000_000_000;
+
+/// What a slot knew of a server that has sent a packet for no flow.
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    /// The port was held down towards it.
+    pub is_held: bool,
+    /// No server was expected to send to that port.
+    pub is_first_at_port: bool,
+}
 
 impl Slot {
+    /// Notes a server's packet if it may be of a dead owner's flow of this class. Returns whether that flow may still be live.
+    pub(super) fn follow_lost_flow(
+        &mut self,
+        key: &Key,
+        class: Class,
+        sender: Sender,
+        now_ns: u64,
+        cx: &mut Context,
+    ) -> bool {
+        let (Tuple { source: remote, destination: port }, policy) = (key.tuple, &cx.policy);
+        // A silent switch may have this stream's earlier packets, and never deliver them.
+        let unheard_ns = if cx.lag > cx.age_error { self.heard_ns(class, now_ns, cx) } else { now_ns };
+        let at_ns = cx.earliest_ns(now_ns).min(unheard_ns);
+        let may_be_orphan = self.may_be_orphan(key, class, at_ns, policy);
+        let is_stream =
+            key.kind.protocol() == Protocol::Udp && class == self.quarantine.class_of(key, false, policy);
+        if !(may_be_orphan || is_stream && self.quarantine.expects_streams(key.class(), at_ns)) {
+            return false;
+        }
+        let timeout_ns = self.quarantine.timeout_ns(class, policy);
+        let until = Deadline::after(now_ns, timeout_ns);
+        // An orphan's packet would have renewed its flow.
+        let guarded =
+            if may_be_orphan && is_stream { stream_may_resume_until(until, timeout_ns) } else { until };
+        // Most that come in a quarantine are only late answers, or forged. But each port has had one flow at most.
+        let deserves_note = !self.quarantine.is_in_force(class, cx.arrived_ns(now_ns))
+            || is_stream && (key.way == Way::FromBackend || sender.is_first_at_port);
+        let is_noted = sender.is_held || deserves_note && self.take_note_for_port(key, class, cx);
+        if is_noted {
+            self.ports.hold_for_stream(port, remote, guarded, policy);
+        } else {
+            self.note_unheld_port(key, class, until, deserves_note, policy);
+        }
+        if may_be_orphan || !is_noted {
+            // The stream's later packets have been noted as they came, unless the slot had stopped waiting for this one.
+            let latest_ns = cx.latest_ns(now_ns) + ORPHANS_MARGIN_NS;
+            let sent_ns = if self.is_late(now_ns, cx) { now_ns } else { latest_ns.min(now_ns) };
+            self.note_orphan(key, class, Deadline::after(sent_ns, timeout_ns), policy);
+        }
+        self.note_old_sender(key, guarded, policy);
+        if key.kind == Kind::NatUdp {
+            self.ports.expect_udp(port, guarded, policy);
+            cx.old_senders.note(port, remote);
+        }
+        may_be_orphan
+    }
+
     /// Whether a packet that has no flow may be of one that was lost, and was still live at `at_ns`.
     pub(super) fn may_be_orphan(&self, key: &Key, class: Class, at_ns: u64, policy: &Policy) -> bool {
         self.quarantine.is_in_force(class, at_ns) || self.has_noted_orphan(key, class, at_ns, policy)
     }
 
-    /// The same for a backend's UDP, unless the slot knows that only other backends have orphans with this client.
-    pub(super) fn may_be_backends_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
+    /// The same for a backend's packet, unless the slot knows that this backend has no orphan with this port of its client.
+    pub(super) fn may_be_backends_orphan(
+        &self,
+        key: &Key,
+        class: Class,
+        at_ns: u64,
+        policy: &Policy,
+    ) -> bool {
         let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
-        self.may_be_orphan(key, Class::Udp, at_ns, policy)
-            && (!self.knows_orphans(Class::Udp, at_ns)
-                || self.ports.has_stream(client, backend, at_ns, policy))
+        self.may_be_orphan(key, class, at_ns, policy)
+            && (!self.knows_orphans(class, at_ns) || self.ports.has_stream(client, backend, at_ns, policy))
+    }
+
+    /// Whether a backend's UDP may be a dead owner's stream that resumes.
+    pub(super) fn may_be_paused_stream(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
+        let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
+        self.quarantine.expects_streams(Class::Udp, at_ns)
+            || self.ports.has_stream(client, backend, at_ns, policy)
     }
 
     /// Whether the port or the backend of every orphan that was live at `at_ns` has been noted.
@@ -66,42 +147,89 @@ impl Slot {
     pub(super) fn has_any_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
         self.may_be_orphan(key, key.class(), at_ns, policy)
             || self.has_noted_orphan(key, Class::Udp, at_ns, policy)
+            || self.quarantine.expects_streams(key.class(), at_ns)
     }
 
-    pub(super) fn note_orphan(&mut self, key: &Key, class: Class, until: Deadline, policy: &Policy) {
+    /// Whether a new flow that begins so would pass a dead owner's stream, of which nothing has been heard yet. A lookup
+    /// passes only its own answers meanwhile.
+    pub(super) fn may_meet_unknown_stream(
+        &self,
+        key: &Key,
+        opening: &Tracker,
+        now_ns: u64,
+        cx: &Context,
+    ) -> bool {
+        !opening.queries().is_lookup() && self.expects_streams(key.class(), now_ns, cx)
+    }
+
+    pub(super) fn expects_streams(&self, class: Class, now_ns: u64, cx: &Context) -> bool {
+        self.deaths > 0
+            && self.quarantine.expects_streams(class, self.heard_before_ns(Class::Udp, now_ns, cx))
+    }
+
+    fn note_orphan(&mut self, key: &Key, class: Class, until: Deadline, policy: &Policy) {
         let [own, host, group] = digests(key, self.aliases(), class, policy);
         let is_known = |digest| self.ports.streams.contains(digest, 0);
         let fits = |&(digest, most): &(u64, u32)| is_known(digest) || self.quarantine.orphans < most;
-        let narrow = [own, host].into_iter().zip(MOST_TOLD_APART).find(fits).map(|(digest, _)| digest);
+        let skipped = usize::from(key.way == Way::FromBackend && !self.shows_clients_own_port(key, policy));
+        let narrow = [own, host].into_iter().zip(MOST_TOLD_APART).skip(skipped).find(fits).map(|it| it.0);
         self.quarantine.orphans += u32::from(narrow.is_some_and(|digest| !is_known(digest)));
         self.ports.streams.insert(narrow.unwrap_or(group), until);
     }
 
-    /// For an orphan whose port is not held down. Most of those that come in a quarantine are only late answers.
-    ///
-    /// A backend sends to its client's own port, so for it this keeps the client from that backend.
-    pub(super) fn note_orphans_port(
-        &mut self,
-        key: &Key,
-        class: Class,
-        until: Deadline,
-        now_ns: u64,
-        cx: &Context,
-    ) {
-        let is_early = self.quarantine.is_in_force(class, cx.arrived_ns(now_ns));
+    /// Whether there is room to hold down one more port for an orphan. A backend sends to its client's port, so for it that
+    /// keeps the client from that backend.
+    fn take_note_for_port(&mut self, key: &Key, class: Class, cx: &Context) -> bool {
         let notes = &mut self.quarantine.notes.get_or_insert_default()[class as usize];
         let may_have_had = match key.way {
             Way::FromBackend => cx.flows_per_slot.try_into().unwrap_or(u32::MAX),
             _ => cx.policy.pool.ports_of(self.id) as u32,
         };
-        let most = MOST_NOTES.max(may_have_had);
-        if !is_early && take_one(&mut notes.ports, most) {
-            self.ports.hold_for_stream(key.tuple.destination, key.tuple.source, until, &cx.policy);
-        } else if !is_early && key.way == Way::ToPublic {
+        take_one(&mut notes.ports, MOST_NOTES.max(may_have_had))
+    }
+
+    /// For an orphan whose port is not held down, because that `lacked_room` or was not tried.
+    fn note_unheld_port(
+        &mut self,
+        key: &Key,
+        class: Class,
+        until: Deadline,
+        lacked_room: bool,
+        policy: &Policy,
+    ) {
+        if lacked_room && key.way == Way::ToPublic {
             // There are only so many ports, so this needs no bound.
-            self.ports.streams.insert(of_port(key.tuple.destination, class, &cx.policy), until);
+            self.ports.streams.insert(of_port(key.tuple.destination, class, policy), until);
         } else {
+            let notes = &mut self.quarantine.notes.get_or_insert_default()[class as usize];
             notes.unknown_ports = std::cmp::max_by_key(notes.unknown_ports, until, |it| it.as_ns());
+        }
+    }
+
+    /// For a backend's packet that may be an orphan's. If it is for a port of the pool, the NAT's flow would time out
+    /// unnoticed. So the NAT is sent an error in the name of each of that backend's VIPs, which it passes on to the client, or
+    /// notes as an orphan's packet if it has lost the flow too.
+    pub(super) fn tell_hairpinned_client(&mut self, answer: &Key, now_ns: u64, cx: &mut Context) {
+        let (Tuple { source: backend, destination: client }, policy) = (answer.tuple, &cx.policy);
+        let just_told = policy.hasher.digest(HAIRPIN_TOLD, client, backend);
+        if !policy.pool.has_address(*client.ip()) || self.ports.streams.contains(just_told, now_ns) {
+            return;
+        }
+        let gap_ns = LONGEST_TELLING_GAP_NS.min(policy.waits.idle[Class::Udp as usize].as_ns() / 4);
+        self.ports.streams.insert(just_told, Deadline::after(now_ns, gap_ns));
+        let vips = policy.udp_backends.vips_of(service_port(answer.network, backend.into()));
+        let keys = vips.filter_map(|vip| {
+            let SocketAddr::V4(destination) = vip else { return None };
+            let tuple = Tuple { source: client, destination };
+            Some(Key { tuple, kind: answer.kind, way: Way::ToVip, network: Network::OUTSIDE })
+        });
+        // Any other has been told by a refusal, and the error would be taken for word about its next flow.
+        let is_untold = |key: &Key| {
+            self.table.find(key).is_none()
+                && !self.has_told(key, self.quarantine.class_of(key, false, policy), now_ns, policy)
+        };
+        for key in Vec::from_iter(keys.filter(is_untold)) {
+            cx.announce_loss(self.id, &key, self.aliases());
         }
     }
 

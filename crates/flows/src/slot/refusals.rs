@@ -60,8 +60,17 @@ impl Slot {
         }
     }
 
+    /// Whether this is the packet of a client whose flow may be lost. If it drew no error, that client could be remapped unawares.
+    pub(super) fn awaits_refusal(&self, key: &Key, now_ns: u64, cx: &Context) -> bool {
+        let may_be_lost = |is_query| {
+            let class = self.quarantine.class_of(key, is_query, &cx.policy);
+            self.may_be_orphan(key, class, self.heard_before_ns(class, now_ns, cx), &cx.policy)
+        };
+        key.way.is_from_client() && key.class() != Class::Tcp && (may_be_lost(false) || may_be_lost(true))
+    }
+
     /// For a packet that has been answered with an error because it may be of a lost flow.
-    pub(super) fn note_refusal(&mut self, key: &Key, packet: &[u8], cx: &Context) {
+    pub(super) fn note_refusal(&mut self, key: &Key, packet: &[u8], cx: &mut Context) {
         let Ok((_, payload)) = ip::split(packet) else { return };
         let (policy, now_ns) = (&cx.policy, self.clock.read_ns(cx.now));
         let is_query = key.kind.protocol() == Protocol::Udp && Queries::opening(key, payload).is_dns_or_ntp();
@@ -83,6 +92,7 @@ impl Slot {
                 self.ports.hold_downs.insert(self.of_client(of_class(purpose, class), key, policy), until);
             }
             self.ports.streams.insert(self.just_told(key, policy), Deadline::after(now_ns, TELLING_NS));
+            cx.repeat_refusal(self.id, key, self.aliases());
         }
     }
 
@@ -103,7 +113,7 @@ impl Slot {
         if is_lost_flows { Err(Discard::Late) } else { Ok(()) }
     }
 
-    fn has_told(&self, key: &Key, class: Class, now_ns: u64, policy: &Policy) -> bool {
+    pub(super) fn has_told(&self, key: &Key, class: Class, now_ns: u64, policy: &Policy) -> bool {
         let is_noted = |purpose| {
             self.ports.hold_downs.contains(self.of_client(of_class(purpose, class), key, policy), now_ns)
         };

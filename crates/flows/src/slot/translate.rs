@@ -47,9 +47,10 @@ impl Slot {
     /// only as many as that owner can have had.
     #[cold]
     fn reject(&mut self, lookup: &Lookup, packet: &[u8], reason: Discard, cx: &mut Context) -> Verdict {
-        let (key, arrived_ns) = (&lookup.key, cx.earliest_ns(self.clock.read_ns(cx.now)));
-        let may_be_old =
-            lookup.flowless.is_none() && self.quarantine.expects_old_flows(key, arrived_ns, &cx.policy);
+        let (key, now_ns) = (&lookup.key, self.clock.read_ns(cx.now));
+        let may_be_old = lookup.flowless.is_none()
+            && (self.quarantine.expects_old_flows(key, cx.earliest_ns(now_ns), &cx.policy)
+                || self.awaits_refusal(key, now_ns, cx));
         // A stream that heeds no error must not use up the resets.
         let kind = usize::from(key.kind.protocol() != Protocol::Tcp);
         let verdict = match key.way {

@@ -471,6 +471,38 @@ fn both_ends_of_a_killed_udp_flow_get_an_error_about_their_own_packets() {
     assert_ne!(tier.send(Outside, &udp(SERVER, port)).0, Verdict::Forward(Tenants));
 }
 
+/// Who is sent the notices that must leave before the packet in hand.
+fn told_at_once(tier: &mut Tier) -> Vec<SocketAddrV4> {
+    let errors = std::iter::from_fn(|| tier.cx.take_urgent_notice()).map(|it| Seen::read(&it.2));
+    errors.map(|error| Seen::read(&error.payload).source).collect()
+}
+
+#[test]
+fn no_flow_opens_between_two_ends_while_one_of_them_has_yet_to_be_told_of_the_last() {
+    let mut tier = Tier::new(&before());
+    (0..100).for_each(|n| _ = tier.balances(&udp(nth(CLIENT, n), VIP)));
+    walk(&mut tier, Purpose::Kill(Selector::default()));
+    let client = nth(CLIENT, 50);
+    assert_eq!(told_at_once(&mut tier), []);
+    tier.answers(Outside, &udp(client, VIP), Discard::NoFlow);
+    assert_eq!(told_at_once(&mut tier), [client]);
+    tier.balances(&udp(client, VIP));
+    assert_eq!(told_at_once(&mut tier), [BACKEND]);
+    let later = Vec::from_iter(tier.notices().into_iter().map(|(_, error)| Seen::read(&error.payload)));
+    assert!(later.len() == 198 && later.iter().all(|it| it.source != client && it.destination != client));
+}
+
+#[test]
+fn no_notice_is_lost_however_many_wait() {
+    let (mut tier, mut told) = (Tier::new(&before()), 0);
+    for round in 0..18 {
+        (0..30_000).for_each(|n| _ = tier.balances(&udp(nth_of_many(CLIENT, round * 30_000 + n), VIP)));
+        walk(&mut tier, Purpose::Kill(Selector::default()));
+        told += std::iter::from_fn(|| tier.cx.take_urgent_notice()).count();
+    }
+    assert_eq!(told + std::iter::from_fn(|| tier.cx.take_notice()).count(), 18 * 30_000 * 2);
+}
+
 #[test]
 fn a_selector_takes_the_flows_that_meet_all_its_conditions_a_few_at_a_time() {
     let mut tier = Tier::new(&before());

@@ -64,6 +64,9 @@ fn a_vip_that_returns_keeps_its_old_flows_only_if_it_has_the_same_tenant() {
     for (next, side) in [(both(&[VIP]), Tenants), (config(SLOTS), Backends)] {
         let mut tier = with_a_client(&both(&[VIP]));
         tier.follow(&[&both(&[VIP]), &both(&[]), &next]);
+        if side == Backends {
+            tier.answers(Outside, &udp(CLIENT, VIP), Discard::NoFlow);
+        }
         tier.forwards(Outside, &udp(CLIENT, VIP), side);
         assert_eq!(tier.notices().is_empty(), side == Tenants);
     }
@@ -114,6 +117,28 @@ fn a_removed_backends_stream_does_not_reach_its_client_from_the_pool() {
     }
     tier.wait(Duration::from_secs(61));
     assert_ne!(tier.maps(&udp(HOST, CLIENT)), VIP);
+}
+
+/// The flow was live until the death. Its stream is first heard this much later.
+fn is_taken_for_a_call(tier: &mut Tier, pause: Duration) -> bool {
+    tier.follow(&[&both(&[VIP]), &both(&[])]);
+    tier.wait(pause);
+    tier.expire();
+    tier.send(Tenants, &udp(HOST, CLIENT)).0 == Verdict::Forward(Outside)
+}
+
+#[test]
+fn nor_after_a_pause_of_under_two_timeouts_in_which_its_owner_has_died() {
+    let pause = both(&[]).timeouts.udp * 2 - MILLISECOND;
+    assert!(!is_taken_for_a_call(&mut Tier::successor(&both(&[VIP])), pause));
+}
+
+// Known issue: journal/bugs/paused-former-backend.md
+#[test]
+#[should_panic(expected = "the stream left by the NAT")]
+fn nor_after_a_longer_one() {
+    let pause = both(&[]).timeouts.udp * 3;
+    assert!(!is_taken_for_a_call(&mut with_a_client(&both(&[VIP])), pause), "the stream left by the NAT");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::net::{Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use etherparse::{Icmpv6Type, NetHeaders, PacketHeaders, TransportHeader};
-use ferry_flows::{Discard, PatchError, Verdict};
+use ferry_flows::{Discard, PatchError, SilentSwitches, Verdict};
 use ferry_wire::Side::{self, Backends, Outside, Tenants};
 use ferry_wire::config::{Affinity, Backend, BackendState, Vip};
 use ferry_wire::packet::build::{IpPacket, Transport};
@@ -333,4 +333,16 @@ fn a_gone_backend_a_removed_route_and_a_kill_each_reset_the_client() {
         assert!(is_reset(&tier.cx.take_notice().unwrap().2, [VIP, CLIENT]));
         assert_eq!(tier.counts().0, 1);
     }
+}
+
+#[test]
+fn both_ends_of_a_flow_that_is_given_up_are_told_at_their_own_addresses() {
+    let (mut tier, hour) = (Tier::new(&config(1, &[1])), Duration::from_hours(1));
+    balance(&mut tier, CLIENT, UDP);
+    tier.wait(hour);
+    (tier.cx.lag, tier.cx.is_crowded) = (hour, true);
+    tier.cx.silent_switches = Some(SilentSwitches { lag_of_others: Duration::ZERO, unrouted_for: hour });
+    tier.expire();
+    let told = std::iter::from_fn(|| tier.cx.take_notice()).map(|it| read(&it.2).0[1].ip());
+    assert_eq!(Vec::from_iter(told), [CLIENT.ip(), BACKEND.ip()]);
 }

@@ -40,13 +40,14 @@ fn a_slow_answer_to_a_dead_owners_query_reaches_no_other_tenant() {
     for (deaths, is_dns) in (0..4).flat_map(|deaths| [(deaths, true), (deaths, false)]) {
         let udp = if is_dns { udp } else { other_udp };
         let mut owner = Tier::starting(after_deaths(deaths, &config), &config);
-        owner.wait(config.timeouts.port_hold_down);
+        owner.wait(config.timeouts.udp * 2);
         let old = ask(udp, &mut owner, 0, 105);
         let mut successor = Tier::starting(after_deaths(deaths + 1, &config), &config);
         successor.cx = Context::new(Policy::new(&config), [8; 32]);
         if !is_dns {
-            // Other UDP is refused for so much longer.
-            successor.wait(config.timeouts.udp - config.timeouts.dns_ntp);
+            // Other UDP is refused for so much longer. A fourth successor has no ports that are free of paused streams.
+            let timeouts = if deaths == 3 { 2 } else { 1 };
+            successor.wait(config.timeouts.udp * timeouts - config.timeouts.dns_ntp);
         }
         assert!(old.len() >= 39_000 && ask(udp, &mut successor, 200_000, 13).len() >= 1200);
         for port in old {

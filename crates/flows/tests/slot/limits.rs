@@ -205,7 +205,7 @@ fn a_limit_below_the_number_of_slots_holds_too() {
 fn a_forward_opens_for_all_but_those_who_have_sent_to_its_port_ever_since_a_failover() {
     let (port, mut forward) = (end([203, 0, 113, 1], 51_820), config(1));
     forward.vips.push(Vip::new(port.into(), vec![backend(1, 1)]));
-    for (moves_at_s, known_at_s) in [(None, 120), (Some(50), 170)] {
+    for (moves_at_s, known_at_s) in [(None, 359), (Some(200), 440)] {
         let (mut tier, mut table) =
             (Tier::successor(&config(1)), table_after(ferry_wire::VERSION, &[&config(1), &forward]));
         let mut known = None;
@@ -228,7 +228,7 @@ fn a_forward_opens_for_all_but_those_who_have_sent_to_its_port_ever_since_a_fail
         tier.cx.policy = ferry_flows::Policy::of(&table);
         assert_eq!(balanced(&mut tier, [SERVER, CLIENT].into_iter().map(|it| udp(it, port))), 0);
         assert_eq!(tier.balances(&udp(nth(CLIENT, 1), port)), BACKEND);
-        tier.wait(SECOND * 121);
+        tier.wait(SECOND * 241);
         assert!(tier.slots[0].can_release(port, &tier.cx));
     }
 }

@@ -233,7 +233,7 @@ fn none_is_let_in_while_such_a_port_may_be_unknown() {
 /// Forged ones have taken the room for most of them.
 #[test]
 fn nor_does_it_get_one_whose_orphan_could_not_be_told_apart() {
-    assert_eq!(clients_let_in_beside_forged(63_000, 5000, 300), 1000);
+    assert_eq!(clients_let_in_beside_forged(63_000, 5000, 350), 1000);
 }
 
 /// Whether the client of a VIP is let in, if a backend sends to so many others first. It must not get that backend.
@@ -331,12 +331,12 @@ fn clients_are_let_in_beside_five_thousand_orphans() {
 
 #[test]
 fn and_beside_forged_ones_too_while_all_have_room() {
-    assert_eq!(clients_let_in_beside_forged(58_000, 5000, 300), 1000);
+    assert_eq!(clients_let_in_beside_forged(58_000, 5000, 350), 1000);
 }
 
 #[test]
 fn clients_are_let_in_beside_more_orphans_than_the_slot_has_ports() {
-    assert!(clients_let_in_beside_forged(70_000, 1, 300) > 0, "nobody was let in");
+    assert!(clients_let_in_beside_forged(70_000, 1, 350) > 0, "nobody was let in");
 }
 
 #[test]

@@ -308,6 +308,7 @@ fn a_packet_from_before_its_slot_gave_up_opens_no_flow_and_passes_on_no_newer_on
     router_left(&mut tier, HOUR);
     tier.cx.is_crowded = true;
     tier.expire();
+    assert_eq!(tier.notices().len(), 2);
     (tier.cx.is_crowded, tier.cx.age) = (false, HOUR / 2);
     tier.answers(Tenants, &request, Discard::Late);
     tier.cx.age = Duration::ZERO;

@@ -159,7 +159,7 @@ fn such_a_port_takes_tcp_at_once_and_is_released_for_udp_once_its_old_server_has
 #[test]
 fn a_successor_releases_no_port_to_which_the_dead_owners_servers_may_send() {
     let (mut tier, streamed) = (Tier::successor(&config(1)), end([203, 0, 113, 1], 9000));
-    for expected in [[false, false], [true, false], [true, false]] {
+    for expected in [[false, false], [false, false], [true, false], [true, false]] {
         tier.send(Outside, &udp(SERVER, streamed));
         tier.wait(Duration::from_secs(100));
         assert_eq!([FORWARDED, streamed].map(|port| tier.slots[0].can_release(port, &tier.cx)), expected);

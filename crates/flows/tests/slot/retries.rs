@@ -19,7 +19,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const RESOLVER: SocketAddrV4 = end([198, 51, 100, 53], 53);
 
 /// One slot, whose backend has one VIP. Its hold-down is a second, so only the quarantine keeps ports apart.
-fn one_vip() -> Config {
+pub fn one_vip() -> Config {
     let mut config = config(1);
     config.vips.truncate(1);
     config
@@ -30,21 +30,21 @@ fn deal(table: &mut RoutingTable) {
     table.apply(&Change::Inherited { slots, owner: Owner::NOBODY, epoch });
 }
 
-fn found(format: u8, config: &Config) -> (RoutingTable, Tier) {
+pub fn found(format: u8, config: &Config) -> (RoutingTable, Tier) {
     let mut table = table_after(format, &[config]);
     deal(&mut table);
     let owner = Tier::following(Start::Fresh, &table);
     (table, owner)
 }
 
-fn fail_over(table: &mut RoutingTable) -> Tier {
+pub fn fail_over(table: &mut RoutingTable) -> Tier {
     deal(table);
     let deaths = table.deaths[0];
     let cx = Context::new(Policy::of(table), [100 + deaths; 32]);
     Tier { cx, ..Tier::following(after_deaths(deaths, &table.config), table) }
 }
 
-fn successor(config: &Config) -> Tier {
+pub fn successor(config: &Config) -> Tier {
     fail_over(&mut found(VERSION, config).0)
 }
 
@@ -110,20 +110,16 @@ fn one_tenants_refusal_does_not_let_in_another_that_has_the_same_addresses() {
     assert_eq!([NOISY, QUIET].map(|it| open(&mut tier, it, udp(TENANT, SERVER)).is_ok()), [true, false]);
 }
 
-/// After the quarantine, a VIP's refusals have a rate.
+/// For a while the tier has no address from which to send an error.
 #[test]
 fn a_refusal_that_was_not_sent_lets_nobody_in() {
-    let mut config = one_vip();
-    config.limits.stray_replies_per_s = 1;
-    let (mut tier, clients) = (successor(&config), [CLIENT, nth(CLIENT, 1)]);
-    for _ in 0..10 {
-        tier.wait(SECOND * 60);
-        clients.into_iter().for_each(|client| _ = tier.send(Backends, &udp(BACKEND, client)));
-    }
-    tier.answers(Outside, &udp(clients[0], VIP), Discard::Quarantine);
-    tier.discards(Outside, &udp(clients[1], VIP), Discard::Quarantine);
+    let mut tier = successor(&one_vip());
+    let policy = tier.cx.policy.clone();
+    tier.configure(&Config { public: Vec::new(), vips: Vec::new(), ..one_vip() });
+    tier.discards(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    tier.cx.policy = policy;
     tier.wait(SECOND);
-    assert!(retry(&mut tier, Outside, &udp(clients[1], VIP)).is_some());
+    assert!(retry(&mut tier, Tenants, &udp(TENANT, SERVER)).is_some());
 }
 
 #[test]
@@ -203,7 +199,7 @@ fn a_slot_is_clean_only_once_no_server_sends_to_the_first_eighth_of_another_orde
     let stream = udp(SERVER, owner.maps(&udp(TENANT, SERVER)));
     let mut tier = fail_over(&mut table);
     assert!(!is_reported_clean_beside(&mut tier, Outside, &stream));
-    tier.wait(table.config.timeouts.udp - MILLISECOND);
+    tier.wait(table.config.timeouts.udp * 2 - MILLISECOND);
     assert!(!is_reported_clean(&mut tier));
     tier.wait(MILLISECOND);
     assert!(is_reported_clean(&mut tier));
@@ -215,7 +211,7 @@ fn any_number_of_successors_let_clients_in_if_the_slot_is_clean_in_between() {
     for _ in 0..10 {
         let mut tier = fail_over(&mut table);
         assert!(retry(&mut tier, Tenants, &udp(TENANT, SERVER)).is_some() && !is_reported_clean(&mut tier));
-        tier.wait(table.config.timeouts.udp);
+        tier.wait(table.config.timeouts.udp * 2);
         assert!(is_reported_clean(&mut tier));
         table.apply(&Change::SlotsClean(vec![SlotId(0)]));
         tier.cx.policy.follow_failovers(&table);
@@ -321,4 +317,44 @@ fn a_forger_in_its_network_keeps_no_client_from_being_refused_before_it_is_let_i
     tier.cx.flows_per_slot = 1000;
     (0..2000).for_each(|n| _ = tier.send(Outside, &udp(nth(CLIENT, n), VIP)));
     assert!(retry(&mut tier, Outside, &datagram).is_some());
+}
+
+/// The errors that are sent again in this time, each with the sender of the packet that it quotes.
+fn repeats(tier: &mut Tier, span: Duration) -> Vec<(SocketAddrV4, [u8; 2])> {
+    tier.wait(span);
+    tier.cx.hasten_repeats(tier.cx.now);
+    tier.notices().into_iter().map(|(_, error)| (Seen::read(&error.payload).source, error.icmp())).collect()
+}
+
+#[test]
+fn a_client_that_does_not_send_again_at_once_is_sent_its_error_a_second_time() {
+    let (mut tier, busy) = (successor(&one_vip()), nth(TENANT, 1));
+    for (side, client, server) in
+        [(Tenants, TENANT, SERVER), (Tenants, busy, SERVER), (Outside, CLIENT, VIP), (Tenants, busy, SERVER)]
+    {
+        tier.answers(side, &udp(client, server), Discard::Quarantine);
+    }
+    assert_eq!(repeats(&mut tier, MILLISECOND * 299), []);
+    assert_eq!(repeats(&mut tier, MILLISECOND), [(TENANT, [3, 13]), (CLIENT, [3, 13])]);
+    assert_eq!(repeats(&mut tier, SECOND), []);
+}
+
+#[test]
+fn but_not_once_it_has_a_new_flow() {
+    let (config, mut tier) = (one_vip(), successor(&one_vip()));
+    tier.wait(config.timeouts.udp - MILLISECOND);
+    tier.answers(Tenants, &udp(TENANT, SERVER), Discard::Quarantine);
+    tier.wait(MILLISECOND);
+    tier.maps(&udp(TENANT, SERVER));
+    assert_eq!(repeats(&mut tier, SECOND), []);
+}
+
+// Known issue: journal/bugs/lost-refusal.md
+#[test]
+#[should_panic(expected = "it was remapped unawares")]
+fn a_client_whose_errors_are_all_lost_keeps_its_port_or_is_refused() {
+    let (mut table, mut owner) = found(VERSION, &one_vip());
+    let port = owner.maps(&udp(TENANT, SERVER));
+    let next = retry(&mut fail_over(&mut table), Tenants, &udp(TENANT, SERVER));
+    assert!(next.is_none_or(|it| it.source == port), "it was remapped unawares");
 }

@@ -30,8 +30,12 @@ fn it_takes_new_tcp_at_once_and_refuses_whatever_could_be_remapped() {
         assert_eq!(successor.answers(side, &udp(from, to), Discard::Quarantine).icmp(), [3, 13]);
     }
     successor.wait(MILLISECOND);
-    successor.balances(&udp(CLIENT, VIP));
     successor.maps(&udp(TENANT, CLIENT));
+    // Its backend has two VIPs, and may resume a stream for the other.
+    successor.wait(config.timeouts.udp - MILLISECOND);
+    successor.answers(Outside, &udp(CLIENT, VIP), Discard::Quarantine);
+    successor.wait(MILLISECOND);
+    successor.balances(&udp(CLIENT, VIP));
 }
 
 #[test]

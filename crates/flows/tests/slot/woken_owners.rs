@@ -5,7 +5,7 @@ use std::net::SocketAddrV4;
 use std::time::Duration;
 
 use ferry_flows::{Context, Policy, Start, Verdict};
-use ferry_wire::Side::{Outside, Tenants};
+use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
 use ferry_wire::fenced::FencedNews;
 use ferry_wire::packet::build::Transport;
@@ -130,4 +130,38 @@ fn one_owner_that_may_wake_keeps_no_later_successor_from_all_ports() {
         let ports = ports_given(&table, Transport::Udp);
         assert!(ports.len() >= 7800 && ports.is_disjoint(&paused), "instance {instance} has {}", ports.len());
     }
+}
+
+/// Whether the answer to a paused owner's request for one VIP passes in the name of another, a day after the failover.
+fn answer_passes_as_other_vips(client: SocketAddrV4) -> bool {
+    let mut table = new_table();
+    (0..2).for_each(|instance| fail_over_to(&mut table, instance));
+    let mut successor = Tier::following(after_deaths(1, &table.config), &table);
+    successor.wait(DAY);
+    let shown = successor.forwards(Outside, &udp(client, OTHER_VIP), Backends).source;
+    assert_eq!(successor.forwards(Backends, &udp(BACKEND, shown), Outside).destination, client);
+    successor.send(Backends, &udp(BACKEND, client)).0 == Verdict::Forward(Outside)
+}
+
+#[test]
+fn a_backend_of_two_vips_takes_new_flows_and_its_answer_to_a_woken_owner_passes_in_none() {
+    assert!(!answer_passes_as_other_vips(CLIENT));
+}
+
+// Known issue: journal/bugs/woken-answer.md
+#[test]
+#[should_panic(expected = "the answer passed")]
+fn nor_does_it_if_the_client_came_through_the_nat() {
+    assert!(!answer_passes_as_other_vips(end([203, 0, 113, 1], 2000)), "the answer passed");
+}
+
+#[test]
+fn that_backend_sees_its_clients_own_ports_again_once_the_owner_has_stopped() {
+    let mut table = new_table();
+    (0..2).for_each(|instance| fail_over_to(&mut table, instance));
+    join(&mut table, 0, 0, 2);
+    table.apply(&Change::FencedNews(FencedNews::HoldDownEnded(table.version)));
+    let mut successor = Tier::following(after_deaths(1, &table.config), &table);
+    successor.wait(DAY);
+    assert_eq!(successor.forwards(Outside, &udp(CLIENT, OTHER_VIP), Backends).source, CLIENT);
 }

@@ -125,6 +125,11 @@ impl Sending {
         party.membership.note(party.now, Event::Held { epoch: self.of.epoch, slots: self.of.slots.clone() });
     }
 
+    /// A catch-up comes only after the grant.
+    pub fn is_granted(&self) -> bool {
+        self.stage == Stage::Granted || self.catch_ups > 0
+    }
+
     pub fn has_part_to_send(&self) -> bool {
         matches!(self.stage, Stage::PreCopying { next } if next < self.of.slots.len())
             && self.copy.has_room_for_part()

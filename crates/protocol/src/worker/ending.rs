@@ -16,14 +16,28 @@ const STEP_EVERY: Duration = Duration::from_micros(250);
 impl Handler<'_> {
     /// Does what is due after a removal, and returns when more will be.
     pub fn poll_ending(&mut self) -> Time {
-        self.poll_hand_overs().min(self.take_ending_step())
+        self.poll_hand_overs().min(self.repeat_refusals()).min(self.take_ending_step())
+    }
+
+    /// A slot's next owner may open another flow between the same ends. A hold waits for what was sent before it.
+    pub fn send_notices_before_holds(&mut self) {
+        let state = &mut *self.state;
+        if state.lease.holds(self.now) {
+            state.source.slots_about_to_be_held().for_each(|slot| state.cx.hasten_notices_of(slot));
+            state.send_urgent_notices();
+        }
+    }
+
+    fn repeat_refusals(&mut self) -> Time {
+        if self.state.lease.holds(self.now) { self.state.cx.hasten_repeats(self.now) } else { Time::NEVER }
     }
 
     fn take_ending_step(&mut self) -> Time {
-        let State { cx, egress, lease, slots, ending_at, .. } = &mut *self.state;
-        if !lease.holds(self.now) {
+        if !self.state.lease.holds(self.now) {
             return Time::NEVER;
         }
+        self.state.send_urgent_notices();
+        let State { cx, egress, slots, ending_at, .. } = &mut *self.state;
         if self.now < *ending_at {
             return *ending_at;
         }
@@ -37,5 +51,16 @@ impl Handler<'_> {
         }
         *ending_at = self.now + STEP_EVERY;
         *ending_at
+    }
+}
+
+impl State {
+    #[inline]
+    pub(super) fn send_urgent_notices(&mut self) {
+        if self.cx.has_urgent_notices() {
+            while let Some((slot, side, packet)) = self.cx.take_urgent_notice() {
+                self.egress.send(side, slot, &packet).ok();
+            }
+        }
     }
 }

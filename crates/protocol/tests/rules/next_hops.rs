@@ -28,6 +28,15 @@ impl Workers {
         (0..100).find_map(|_| self.tick(b_hears)).expect("the move stands still")
     }
 
+    /// Takes the move, of a slot with one flow, as far as the grant.
+    pub fn install_beside_a_mute_next_hop(&mut self) {
+        assert!(self.processes(A, self.origin(), label(SLOT, 0)));
+        let offer = self.offer();
+        let confirmed = self.tell(A, B, &offer.transfers);
+        self.tell(B, A, &confirmed.transfers);
+        assert!(matches!(self.progress(true), Progress::PreCopied { .. }));
+    }
+
     /// Gives B the slot's next packet, and says for how many milliseconds it keeps that back, up to so many.
     fn keeps_back(&mut self, place: u32, most_ms: usize) -> usize {
         assert!(self.processes(B, self.origin(), Label { epoch: self.of.epoch, ..label(SLOT, place) }));
@@ -50,7 +59,7 @@ fn with_a_mute_next_hop() -> Workers {
 }
 
 /// It has answered A too late for a hold, so no move is tried again for it. From now on it answers nothing.
-fn with_a_late_next_hop() -> Workers {
+pub fn with_a_late_next_hop() -> Workers {
     let mut workers = with_a_mute_next_hop();
     let (key, switch) =
         (workers.tier.cluster.table.config.hash_key, workers.tier.life(NodeId::Switch(SWITCHES[0])));
@@ -80,12 +89,7 @@ fn liveness_probes_path() -> EgressPath {
 
 /// Takes a move as far as the confirmed final copy. Its barrier ping is still in the kernel of the source's host, or is not.
 fn hold(workers: &mut Workers, is_on_host: bool) {
-    assert!(workers.processes(A, workers.origin(), label(SLOT, 0)));
-    let offer = workers.offer();
-    let confirmed = workers.tell(A, B, &offer.transfers);
-    workers.tell(B, A, &confirmed.transfers);
-    assert!(matches!(workers.progress(true), Progress::PreCopied { .. }));
-
+    workers.install_beside_a_mute_next_hop();
     assert!(workers.processes(A, workers.origin(), label(SLOT, 1)));
     let held = workers.order(A, Order::Grant(workers.of.epoch, workers.of.digest()));
     assert!(held.marked.contains(&path()));

@@ -90,3 +90,22 @@ fn the_fourth_of_four_quick_deaths_costs_the_whole_quarantine() {
     }
     script.end();
 }
+
+#[test]
+fn a_client_has_been_sent_two_errors_by_the_time_that_it_is_admitted() {
+    let script = &mut in_format(ferry_wire::VERSION);
+    let flows = open(script.wait(s(1)));
+    kill_owner(script, &[]);
+    for flow in flows {
+        script.world.transcript.lines.clear();
+        for _ in 0..2 {
+            script.world.traffic.talk(flow, CLIENT);
+            script.wait(ms(1300));
+        }
+        let kinds = ["Refusal", "Repeated", "Passed"];
+        let lines = script.world.transcript.lines.iter();
+        let seen = Vec::from_iter(lines.filter_map(|it| kinds.into_iter().find(|kind| it.1.contains(kind))));
+        assert_eq!(seen[..3], kinds);
+    }
+    script.end();
+}

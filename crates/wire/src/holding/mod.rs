@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{Backend, Edge, FormerPort, PortRole, ServicePort, VipId};
 use crate::confirmation::Replacement;
+use crate::fenced::FencedWorker;
+use crate::format::FORMAT_10;
 use crate::removal::removed_routes::{self, RemovedRoute};
 use crate::table::{Change, MAX_RETIRED_VIPS, RoutingTable, Version};
 use crate::tenant::Tenant;
@@ -64,6 +66,9 @@ pub struct Remains {
     /// Oldest first. Their hosts may still be sending too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     removed_routes: Vec<RemovedRoute>,
+    /// Those that may only be paused, if the survivor knows better than the backup. Since format 10.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    workers: Option<Vec<FencedWorker>>,
 }
 
 /// A prefix, and then each that contains it, longest first.
@@ -132,7 +137,7 @@ impl RoutingTable {
         }
         let RoutingTable { mut knows, retired_vips: vips, removed_routes, .. } = changed;
         knows.insert(self.identity.history, self.configured);
-        Remains { knows, left_out: Vec::new(), vips, ports, removed_routes }
+        Remains { knows, left_out: Vec::new(), vips, ports, removed_routes, workers: None }
     }
 
     pub fn take_remains(&mut self, remains: &Remains) {
@@ -149,6 +154,9 @@ impl RoutingTable {
         self.former_ports.extend(&remains.ports);
         self.trim_former_ports();
         inherit_removed_routes(&mut self.removed_routes, &remains.removed_routes);
+        if let Some(workers) = &remains.workers {
+            self.take_lost_logs_workers(workers);
+        }
         self.configured = self.version;
     }
 }
@@ -168,10 +176,19 @@ fn inherit_removed_routes(ours: &mut Vec<RemovedRoute>, theirs: &[RemovedRoute])
 }
 
 impl Remains {
+    /// The same, with the survivor's workers unless the `restored` table has later word of them.
+    pub fn with_workers_of(self, survivor: &RoutingTable, restored: &RoutingTable) -> Self {
+        let is_later = restored.knows.get(&survivor.identity.history) < Some(&survivor.version);
+        let workers =
+            (is_later && restored.format >= FORMAT_10).then(|| survivor.workers_that_may_outlive_log());
+        Self { workers, ..self }
+    }
+
     /// Forgets the half of its longest list that matters least.
     pub fn halve(&mut self) {
-        let Self { vips, ports, removed_routes, .. } = self;
+        let Self { vips, ports, removed_routes, workers, .. } = self;
         match vips.len().max(ports.len()).max(removed_routes.len()) {
+            0 => *workers = None,
             most if most == vips.len() => drop(vips.drain(..most.div_ceil(2))),
             most if most == ports.len() => drop(ports.drain(..most.div_ceil(2))),
             most => drop(removed_routes.drain(..most.div_ceil(2))),

@@ -81,7 +81,8 @@ impl FormerBackends {
         all
     }
 
-    fn vips_of(&self, backend: ServicePort) -> impl Iterator<Item = SocketAddr> {
+    /// Those that are listed for it, which are not all if there were too many.
+    pub fn vips_of(&self, backend: ServicePort) -> impl Iterator<Item = SocketAddr> {
         [backend, any_host(backend)].into_iter().flat_map(|backend| {
             let from = self.entries.range((backend, (Ipv4Addr::UNSPECIFIED, 0).into())..);
             from.take_while(move |it| it.0 == backend).map(|it| it.1)
@@ -91,6 +92,11 @@ impl FormerBackends {
     /// Whether the backend has or may have served a VIP other than this one.
     pub fn has_other_vip(&self, backend: ServicePort, vip: SocketAddr) -> bool {
         self.has_overflowed || self.vips_of(backend).any(|it| it != vip)
+    }
+
+    /// Whether the backend has or may have served more than one VIP.
+    pub fn is_shared(&self, backend: ServicePort) -> bool {
+        self.has_overflowed || self.vips_of(backend).next().is_some_and(|it| self.has_other_vip(backend, it))
     }
 
     /// False only for a pair that parted before format 9.

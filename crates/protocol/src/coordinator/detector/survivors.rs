@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use ferry_wire::holding::Remains;
 use ferry_wire::log::Record;
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::{Epoch, Identity, NodeId};
@@ -79,13 +80,14 @@ impl Survivors {
         self.latest.retain(|&history, it| cluster.needs_comparison(history, it.table.configured));
     }
 
-    /// The records that account for those which add nothing to the backup.
-    pub fn account_for_the_covered(&self) -> Vec<Record> {
+    /// The records that account for those which add nothing to the backup but word of its workers.
+    pub fn account_for_the_covered(&self, cluster: &ClusterState) -> Vec<Record> {
         let covered = self.latest.iter().filter(|(_, it)| it.is_covered);
         let compared = |(&history, it): (_, &Survivor)| Record::Compared {
             history,
             configured: it.table.configured,
-            remains: None,
+            remains: Some(Remains::default().with_workers_of(&it.table, &cluster.table))
+                .filter(|it| !cluster.is_dealt_out() && *it != Remains::default()),
         };
         covered.map(compared).collect()
     }

@@ -133,7 +133,8 @@ impl ClusterState {
         let compared = Record::Compared {
             history: survivor.identity.history,
             configured: survivor.configured,
-            remains: (!self.is_dealt_out()).then(|| survivor.remains(self.config())),
+            remains: (!self.is_dealt_out())
+                .then(|| survivor.remains(self.config()).with_workers_of(survivor, &self.table)),
         };
         let had_longer_lookups = survivor.format < FORMAT_9 && !self.is_dealt_out();
         let prolonged = had_longer_lookups.then(|| Record::Preceded(lookups_of_format_8(survivor)));
