@@ -8,7 +8,7 @@ use std::io::{self, ErrorKind, Write};
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
-use std::sync::mpsc::{self, Sender};
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::thread;
 use std::time::Duration;
 
@@ -28,6 +28,8 @@ const TABLE: &str = "table";
 /// The table of a switch that has left its tier or its history. Only a tier that takes over from that one has a use for it.
 const FORMER_TABLE: &str = "former-table";
 const RETRY: Duration = Duration::from_millis(250);
+/// A table may have megabytes, and nothing waits for one that has been erased.
+const RETRY_TABLE: Duration = Duration::from_secs(1);
 const WITHOUT_IT: &str =
     "no state directory: if most switches restart at once, they will wait for `ferry forget`";
 
@@ -161,10 +163,9 @@ impl Writers {
         let start = |name: &str| -> Result<_> {
             let ((sender, saves), dir, switch) = (mpsc::channel::<Save>(), dir.clone(), switch.clone());
             thread::Builder::new().name(name.into()).spawn(move || {
-                for save in saves {
-                    dir.iter().for_each(|dir| insist(dir, &save));
+                write_all(dir.as_ref().as_ref(), &saves, |save| {
                     switch.call(move |switch, now| switch.handle_saved(now, &save));
-                }
+                })
             })?;
             Ok(sender)
         };
@@ -178,6 +179,30 @@ impl Writers {
             Save::Table(_) => &self.table,
         };
         writer.send(save).ok();
+    }
+}
+
+/// Carries out each write, and then tells `saved`. A table that could only be erased is tried again until the next one comes.
+fn write_all(dir: Option<&StateDir>, saves: &Receiver<Save>, saved: impl Fn(Save)) {
+    let mut next = saves.recv().ok();
+    while let Some(save) = next.take() {
+        dir.iter().for_each(|dir| insist(dir, &save));
+        let unwritten = match (dir, &save) {
+            (Some(dir), Save::Table(Some(table))) if !dir.path.join(TABLE).exists() => {
+                Some((dir, frame(table)))
+            }
+            _ => None,
+        };
+        saved(save);
+        if let Some((dir, table)) = unwritten {
+            while next.is_none() && dir.replace(TABLE, &table).is_err() {
+                match saves.recv_timeout(RETRY_TABLE) {
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    received => next = received.ok(),
+                }
+            }
+        }
+        next = next.or_else(|| saves.recv().ok());
     }
 }
 
@@ -265,6 +290,23 @@ mod tests {
         fs::create_dir(folder.path().join(TABLE).with_extension("new")).unwrap();
         dir.write(&save).unwrap();
         assert!(dir.read::<TableFile>(TABLE).is_none());
+    }
+
+    #[test]
+    fn that_table_is_written_once_the_disk_has_room_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, obstacle) = (StateDir::open(folder.path()).unwrap(), folder.path().join("table.new"));
+        let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let file = TableFile { table, incarnation: Default::default(), was_leaving: false };
+        let (sender, saves) = mpsc::channel();
+        fs::create_dir(&obstacle).unwrap();
+        sender.send(Save::Table(Some(file.into()))).unwrap();
+        drop(sender);
+        write_all(Some(&dir), &saves, |_| {
+            assert!(dir.read::<TableFile>(TABLE).is_none());
+            fs::remove_dir(&obstacle).unwrap();
+        });
+        assert!(dir.read::<TableFile>(TABLE).is_some());
     }
 
     #[test]
