@@ -119,7 +119,10 @@ impl Connection {
         let bytes = self.request.len().min(most_bytes.into()).min(SEGMENT_BYTES);
         let in_flight = self.sequence.wrapping_sub(self.unacknowledged).max(bytes as u32);
         self.sequence = self.unacknowledged.wrapping_add(in_flight);
-        self.segment(Flags::ACK, self.unacknowledged, &self.request[..bytes])
+        // A backend may keep data from its server until it is pushed (RFC 9293, section 3.9.1.2).
+        let flags =
+            if bytes > 0 && bytes == self.request.len() { Flags::ACK | Flags::PSH } else { Flags::ACK };
+        self.segment(flags, self.unacknowledged, &self.request[..bytes])
     }
 
     /// Settles the result, and gives the reset that the backend needs if it has accepted.
@@ -199,6 +202,12 @@ mod tests {
         let header =
             Header { window: window.into(), ..header(flags | Flags::ACK, sequence, acknowledgement) };
         sent(connection.handle(&header, &[]))
+    }
+
+    #[test]
+    fn the_last_segment_of_a_request_is_pushed() {
+        let packet = dial(Some("/")).handle(&header(Flags::SYN | Flags::ACK, 7, 0), &[]).unwrap();
+        assert_eq!(packet[33], (Flags::ACK | Flags::PSH).0);
     }
 
     #[test]
