@@ -18,6 +18,23 @@ pub fn read(path: Option<&Path>) -> Result<ConfigFile> {
     path.map_or(Ok(ConfigFile::default()), |path| parse(path, |text| Ok(toml::from_str(text)?)))
 }
 
+/// The same for a tier whose `slots` and pool can never be taken back, so a file that may have been lost is refused.
+pub fn read_whole(path: Option<&Path>) -> Result<ConfigFile> {
+    let Some(path) = path else { return read(None) };
+    parse(path, |text| {
+        ensure!(!text.trim().is_empty(), "it is empty; to give every key its default, name no file");
+        ensure!(
+            !is_cut_short(text),
+            "it seems to be cut short, since it lacks the line `{LAST_LINE}`; if it is whole, put that line back"
+        );
+        Ok(toml::from_str(text)?)
+    })
+}
+
+fn is_cut_short(text: &str) -> bool {
+    text.contains(FIRST_LINE) && !text.contains(LAST_LINE)
+}
+
 /// A file that is to replace a live tier's configuration.
 pub struct Replacement {
     pub file: ConfigFile,
@@ -30,8 +47,7 @@ pub fn read_change(path: &Path) -> Result<Replacement> {
     parse(path, |text| {
         let is_empty = text.parse::<toml::Table>()?.is_empty();
         ensure!(!is_empty, "it has no keys; `ferry config > FILE` writes the live ones, for you to edit");
-        let is_cut_short = text.contains(FIRST_LINE) && !text.contains(LAST_LINE);
-        Ok(Replacement { file: toml::from_str(text)?, is_cut_short })
+        Ok(Replacement { file: toml::from_str(text)?, is_cut_short: is_cut_short(text) })
     })
 }
 
@@ -72,5 +88,23 @@ impl OldTimeouts {
             [self.udp_timeout, self.dns_ntp_timeout, self.icmp_timeout].map(Option::unwrap_or_default);
         let timeouts = Connectionless { udp, dns_ntp, icmp };
         timeouts.validate().map(|()| timeouts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_tier_is_founded_from_a_file_that_is_empty_or_cut_short() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read = |text: &str| {
+            std::fs::write(&file, text).unwrap();
+            read_whole(Some(file.path())).map_err(|error| format!("{error:#}"))
+        };
+        let whole = to_text(&ConfigFile::default()).unwrap();
+        assert!(read(&whole).is_ok() && read("# Every key has its default.").is_ok());
+        assert!(read("\n").unwrap_err().contains("it is empty"));
+        assert!(read(&whole.replace(LAST_LINE, "")).unwrap_err().contains("cut short"));
     }
 }

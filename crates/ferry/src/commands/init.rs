@@ -38,7 +38,7 @@ const CONFIRM: &str = "It serves nothing until you run `ferry confirm`. Give tha
                        that the old tier had, and that this configuration lacks.\n";
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let (file, keys) = (config_file::read(args.file.as_deref())?, args.target.keys()?);
+    let (file, keys) = (config_file::read_whole(args.file.as_deref())?, args.target.keys()?);
     let old_tier = match (args.new, args.old_tier_stopped) {
         (true, _) => OldTier::None,
         (_, true) => OldTier::Stopped,
