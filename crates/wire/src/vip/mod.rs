@@ -192,7 +192,7 @@ pub struct Backend {
     #[serde(default)]
     pub state: BackendState,
     /// When the leader makes a draining backend gone.
-    #[serde(default, with = "humantime_serde", skip_serializing_if = "Option::is_none")]
+    #[serde(default, with = "crate::date", skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>, example = "2030-01-01T12:00:00Z")]
     pub drain_until: Option<SystemTime>,
 }
