@@ -331,7 +331,8 @@ fn with_a_tier_of_format(format: u8, act: impl FnOnce(&Shell, &str)) {
 fn a_roll_to_another_format_is_refused_before_anything_is_drained() {
     for (format, why) in [
         (6, "no upgrade keeps connections"),
-        (7, "to keep its connections, run release ad4df48b"),
+        (7, "to keep its connections, upgrade it to release ad4df48b and then to 2c715550"),
+        (8, "to keep its connections, run release 2c715550"),
         (VERSION + 1, "a finalized upgrade cannot be rolled back"),
     ] {
         let saying = format!("the tier has format {format}, and this build speaks {FORMATS}; {why}");
