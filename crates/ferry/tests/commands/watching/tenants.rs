@@ -13,7 +13,10 @@ const GATEWAY: &str = "127.0.0.1:9,02:00:00:00:00:01";
 
 #[test]
 fn a_tenant_is_added_named_beside_its_flows_held_to_its_quota_and_removed() {
-    let scene = Scene::new("");
+    // Beside a named tenant in its VNI, the default tenant's hosts need a route too.
+    let scene = Scene::new(
+        "[[edge.routes]]\nside = 'tenants'\nprefix = '10.0.1.0/24'\nvia = ['127.0.0.1:9']\nmac = '02:00:00:00:00:02'",
+    );
     let Scene { shell, hosts, .. } = &scene;
     shell.ok(&format!("tenant add acme --vni 1 --route 10.0.0.0/24,{GATEWAY} --public 203.0.113.77"));
     let [own, shared] = [1, 300].map(|host| hosts.open(tenant(host)));
