@@ -97,6 +97,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [affinity](bugs/affinity.md): backends that took no connections changed which host a client got
 - [backlog-health](bugs/backlog-health.md): healthy backends were marked down after an outage
 - [check-never-acks](bugs/check-never-acks.md): an HTTP check takes out a healthy backend whose status comes in a second write
+- [check-without-push](bugs/check-without-push.md): an HTTP check fails at a backend that waits for PSH
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
 - [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
@@ -167,6 +168,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [health-port-ends-flow](bugs/health-port-ends-flow.md): a health check took a port that was in use
 - [health-port](bugs/health-port.md): `vip set --health-port` dropped the check's HTTP path
 - [inherited-forward](bugs/inherited-forward.md): an address passed to another tenant with the last one's port forwards
+- [init-takes-cut-file](bugs/init-takes-cut-file.md): `ferry init` founds a tier from a file that is empty or cut short
 - [keys-across](bugs/keys-across.md): until an upgrade was finalized, a repeated kill answered that it had ended no flow
 - [keys-ignored](bugs/keys-ignored.md): VIP requests and kills ignored their idempotency keys
 - [long-duration-refused](bugs/long-duration-refused.md): `ferry prune --keep 999y` is refused
@@ -518,6 +520,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [replaced-recovery](bugs/replaced-recovery.md) (**open**): a switch recovers a life that the log has already replaced
 - [slow-router-remap](bugs/slow-router-remap.md) (**requirement**): behind a router that breaks its setting, a dead owner's flow can be remapped
 - [stale-join](bugs/stale-join.md): a switch that joins by a late table keeps packets for a worker that has left
+- [table-never-rewritten](bugs/table-never-rewritten.md): a switch whose disk was full once has no saved table until the next change
 - [unerased-table](bugs/unerased-table.md): a switch that cannot erase its table does not join
 
 ## Tenants
@@ -676,6 +679,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
 - [crash-loses-counts](bugs/crash-loses-counts.md) (**limit**): a node's last counts die with it
+- [deadline-offset](bugs/deadline-offset.md): a drain's deadline loses its offset from UTC
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
