@@ -1,5 +1,7 @@
 +++
 status = "limit"
+harm = "lost packets"
+summary = "After a switch's freeze, a UDP reply that comes just after its flow has opened can be refused."
 severity = "low"
 breaks = ["D52"]
 when = "A switch is frozen or cut off for over four seconds, and a UDP or ping reply reaches it just after the reply's flow has opened: within a fifth of that silence at most."

@@ -1,5 +1,7 @@
 +++
 status = "limit"
+harm = "wrong answer"
+summary = "If the router is slower than `timing.router_hold_time` to leave a silent switch, a live flow can be ended and get another port."
 severity = "medium"
 breaks = ["B6", "B16", "D49", "D52"]
 when = "A switch is silent, and ports or room run short or an instance dies."

@@ -1,5 +1,7 @@
 +++
 status = "requirement"
+harm = "wrong answer"
+summary = "After an instance's death, a router that is slow to leave a frozen switch lets a UDP client get another port with no error."
 severity = "medium"
 breaks = ["B6", "D52"]
 when = "An instance dies, a switch freezes, and the router goes on sending to that switch for longer than `timing.router_hold_time`. Or an instance and a switch die, and an operator forgets the switch before the router has sent it nothing for a timeout."

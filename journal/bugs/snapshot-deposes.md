@@ -14,6 +14,7 @@ mechanism = "The log and its witnesses"
 ## How it showed
 An independent test at 2c715550 ran a tier of 16,000 tenants, whose table has 6.7 MB, with links of 50 Mbit/s to and between the log's members. It worked until 1,024 batches made a snapshot due.
 `ferry status` then exited with 3. An instance that died had no successor after 30 s, and half of all new connections failed. That was three runs of three, one of four at 100 Mbit/s, and none of two at 1 Gbit/s.
+Once, on two cores that it shared with other tiers, a tier of that size was not founded within 45 s. That was not traced.
 
 ## Cause
 This is from reading. `Replica::write` in `crates/protocol/src/coordinator/log/mod.rs` puts the whole snapshot into the write that also shows that the leader is alive. That write outlasts etcd's election timeout of 300 ms, and the 700 ms after which a follower takes over.

@@ -1,5 +1,7 @@
 +++
 status = "limit"
+harm = "refusal"
+summary = "After an instance's death, each new UDP flow in its slots is refused for a second."
 severity = "medium"
 breaks = ["B16"]
 when = "An instance dies."

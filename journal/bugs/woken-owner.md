@@ -1,5 +1,7 @@
 +++
 status = "limit"
+harm = "wrong answer"
+summary = "A paused machine that wakes after its failover can send what it had in hand, under its old mappings."
 severity = "medium"
 breaks = ["B4", "B7"]
 when = "A machine is paused, and resumed after its slots have failed over."
