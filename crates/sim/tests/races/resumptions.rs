@@ -273,3 +273,18 @@ fn an_operation_ends_though_the_leader_still_waits_for_a_host() {
     assert_eq!(script.wait(s(5)).begin(Goal::Scale(1)).wait(s(29)).outcome(), None);
     assert_eq!(script.wait(s(2)).outcome(), Some(Outcome::RolledBack));
 }
+
+#[test]
+fn witnesses_that_have_lost_their_disks_can_be_forgotten_though_they_run() {
+    let mut script = idle_tier();
+    script.now(&[&CONTROL_PLANE[..], &[SWITCHES[2], A, B, C]].concat(), Harm::Crash, s(5));
+    for id in [0, 1] {
+        script.restart_with(id, Default::default(), s(5));
+    }
+    script.wait(s(10));
+    for switch in [SwitchId(0), SwitchId(1)] {
+        let answer = script.answer_to(Request::Forget { switch, key: None });
+        assert!(matches!(answer, Response::Status(_)), "{answer:?}");
+    }
+    assert_eq!(script.wait(s(10)).servers(0).len(), 1, "{}", script.world.transcript);
+}
