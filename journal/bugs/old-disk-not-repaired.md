@@ -16,7 +16,7 @@ An independent test at 2c715550 let a move reach two of three unmodified etcd me
 
 ## Cause
 An unmodified etcd [votes on an old disk](own-etcd-rewind.md), so the write is gone. Failovers and moves do not wait for the third member. The witnesses rightly keep the shortened log from acting, but they store only its position.
-Only a running coordinator that has read the write can put it back.
+Only a running coordinator that has read the write can put it back. From format 10 on, that includes one which read it in a snapshot, for up to 4,096 batches back.
 
 ## A fix to try
 Switches have the later table on their disks, and could offer it as they do after a restore. That has not been tried. The bundled log does not have this bug, since its members catch up before they vote.
