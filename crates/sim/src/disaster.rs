@@ -1,6 +1,6 @@
 //! The log is lost, again and again, and the operator restores a backup or founds another tier.
 //!
-//! The operator keeps their word, and no more: a restore stops no node, and a founding only the switches.
+//! The operator keeps their word, and no more: a restore stops no node, and a founding may miss an instance that is in reach.
 
 use std::time::Duration;
 
@@ -83,7 +83,11 @@ impl Disasters {
     fn found_another(&mut self, world: &mut World, dice: &mut Dice) {
         let lies = world.setup.defect == Some(Defect::InitAsNew);
         if !std::mem::replace(&mut self.stopped, true) {
-            let stops = |&id: &NodeId| lies || Site::Node(id).is_switch() || dice.percent(70);
+            // The tier guards against an instance that was missed only if it hears that. One that is cut off would be leased
+            // by switches that recover from their disks, and only the operator's word rules that out.
+            let stops = |&id: &NodeId| {
+                lies || Site::Node(id).is_switch() || dice.percent(70) || world.is_cut_from_a_coordinator(id)
+            };
             restart(world, world.setup.nodes().into_iter().filter(stops).collect());
         }
         world.init(&world.cluster().config().clone(), if lies { OldTier::None } else { OldTier::Stopped });

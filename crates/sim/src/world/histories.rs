@@ -10,7 +10,7 @@ use ferry_wire::{Config, ConfigFile, Identity, NodeId, SwitchId, Time};
 use super::node::Input;
 use super::streams::Stream;
 use super::{Happening, World};
-use crate::fault::Site;
+use crate::fault::{Medium, Site};
 use crate::ms;
 use crate::setup::Defect;
 use crate::transcript::Detail;
@@ -102,6 +102,13 @@ impl World {
             let confirmation = Confirmation { unheard, ..Confirmation::default() };
             self.request(self.leader(), Request::Confirm { confirmation, key: None });
         }
+    }
+
+    /// Whether this is a worker, and some coordinator cannot talk with it just now.
+    pub fn is_cut_from_a_coordinator(&self, node: NodeId) -> bool {
+        let (worker, sites) = (Site::Node(node), self.nodes.iter().map(|it| Site::Node(it.id)));
+        let mut ways = sites.filter(|it| it.is_coordinator()).flat_map(|it| [(worker, it), (it, worker)]);
+        worker.is_worker() && ways.any(|(from, to)| self.cut(from, to, Medium::Messages).is_some())
     }
 
     pub fn back_up(&self) -> Backup {
