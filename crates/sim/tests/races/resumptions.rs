@@ -281,10 +281,9 @@ fn witnesses_that_have_lost_their_disks_can_be_forgotten_though_they_run() {
     for id in [0, 1] {
         script.restart_with(id, Default::default(), s(5));
     }
-    script.wait(s(10));
-    for switch in [SwitchId(0), SwitchId(1)] {
-        let answer = script.answer_to(Request::Forget { switch, key: None });
-        assert!(matches!(answer, Response::Status(_)), "{answer:?}");
-    }
+    assert_eq!(script.wait(s(15)).servers(0), []);
+    // The one that has its disk is then half of the witnesses, and the other blank one can join.
+    let answer = script.answer_to(Request::Forget { switch: SwitchId(0), key: None });
+    assert!(matches!(answer, Response::Status(_)), "{answer:?}");
     assert_eq!(script.wait(s(10)).servers(0).len(), 1, "{}", script.world.transcript);
 }
