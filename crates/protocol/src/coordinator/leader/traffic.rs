@@ -62,12 +62,12 @@ impl TrafficLog {
     }
 
     /// A worker that leaves in this write will not repeat its last report, so that goes with it.
-    pub fn decide(&mut self, now: Time, cluster: &ClusterState, records: &mut Vec<Record>) {
+    pub fn decide(&mut self, now: Time, cluster: &ClusterState, records: &[Record]) -> Option<Record> {
         let put_off = if cluster.running().is_some() { PUT_OFF_BY_OPERATIONS } else { Duration::ZERO };
         let is_due = now >= self.log_at + put_off
             || records.iter().any(|record| matches!(record, Record::Left { .. }));
         if !is_due || self.reported.is_empty() {
-            return;
+            return None;
         }
         let (mut new, accounts) = (Totals::default(), cluster.accounts());
         // A log of format 9 keeps no number for a node that has gone, so its last report may have been counted already.
@@ -81,11 +81,11 @@ impl TrafficLog {
                 new.last_batches.insert(node, *batch);
             }
         }
-        if !new.last_batches.is_empty() {
-            self.log_at = now + LOG_EVERY.max(GAP_PER_ACCOUNT * new.ledger.0.len() as u32);
-            // Another record of this write may end an account, or give it a new number.
-            records.insert(0, Record::Traffic(new));
+        if new.last_batches.is_empty() {
+            return None;
         }
+        self.log_at = now + LOG_EVERY.max(GAP_PER_ACCOUNT * new.ledger.0.len() as u32);
+        Some(Record::Traffic(new))
     }
 
     pub fn handle_commit(record: &Record, orders: &mut Vec<(NodeId, Order)>) {
