@@ -163,6 +163,12 @@ impl Holders {
         former != holder && !is_new_backend || lost_at > Some(since)
     }
 
+    /// Whether the host had no route then, and has since become a backend with no other holder between.
+    pub fn has_become_backend(&self, since: Time, vni: u32, host: IpAddr) -> bool {
+        [since, Time::NEVER].map(|time| self.holder_at(time, vni, host)) == [None, Some(Network::BACKENDS)]
+            && self.lost_at(Network::BACKENDS, host) < Some(since)
+    }
+
     fn holder_at(&self, time: Time, vni: u32, host: IpAddr) -> Option<Network> {
         prefixes(host).find_map(|prefix| {
             let changes = self.routes.get(&(vni, prefix))?;

@@ -873,3 +873,19 @@ fn a_removed_route_of_the_default_tenant_does_not_pass_for_a_named_one_with_its_
     bench.change(&(routes("tenants", &[]) + &wide), &EVERYONE);
     assert!(!does_a_bundle_pass(&mut bench, 1));
 }
+
+/// Its packet reaches a switch that has the route, just before the worker has it too.
+#[test]
+fn a_backend_in_a_range_that_was_removed_long_ago_loses_nothing_when_that_is_added_again() {
+    let others = ("10.0.9.0/24", NEW);
+    let with = |holder| routes("backends", &[others, ("10.0.0.0/24", holder)]);
+    let mut bench = Bench::new(&with(OLD));
+    bench.change(&routes("backends", &[others]), &EVERYONE);
+    bench.run(300);
+    bench.change(&with(NEW), &[Node::Switch(0), Node::Switch(1)]);
+    bench.loses_bundles = true;
+    assert_eq!(bench.open(NEW, 3, HOST), None);
+    bench.tell(&EVERYONE);
+    bench.loses_bundles = false;
+    assert_eq!(bench.run(100).len(), 1);
+}

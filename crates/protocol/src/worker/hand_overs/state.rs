@@ -91,7 +91,8 @@ impl HandOvers {
         let has_had_another = from.named_tenant().is_none() && policy.has_changed_hands(from, host, 0);
         has_had_another
             && (policy.has_changed_hands(from, host, version)
-                || holders.has_host_changed_hands(since, vni, host))
+                // A switch that knew of the loss has accepted it, so that switch had the new backend's route first.
+                || holders.has_host_changed_hands(since, vni, host) && !holders.has_become_backend(since, vni, host))
             || holders.has_vip_changed_hands(since, packet)
             || missed.has_host(from, host)
             || service_of(packet)
