@@ -30,6 +30,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [own-route-remembered](bugs/own-route-remembered.md): a route was remembered as removed when only part of it changed hands
 - [paused-former-backend](bugs/paused-former-backend.md) (**open**): a removed backend's stream is taken for a call after a pause
 - [peer-bundles-old-holder](bugs/peer-bundles-old-holder.md): a removed tenant's bundles passed from one of its peers
+- [readded-backend](bugs/readded-backend.md): a backend in a range that had once been removed lost its first answers
 - [readded-forward-refuses](bugs/readded-forward-refuses.md): a forward that was put back refused its own live UDP flows
 - [removal-closes-side](bugs/removal-closes-side.md): removing any named tenant closed a tenants' side that had no routes
 - [removal-forgotten](bugs/removal-forgotten.md): the table forgot a removal that a worker had yet to hear of
