@@ -1,0 +1,24 @@
++++
+status = "open"
+severity = "high"
+breaks = ["D41"]
+harm = "lost packets"
+summary = "When an instance dies, very busy switches stand still, and other flows lose packets."
+when = "An instance dies while one switch sends it about a million packets a second."
+effect = "Other instances' packets wait half a second, and the switches' sockets overflow."
+remedy = "Spread the traffic over more switches."
++++
+
+# death-stalls-switches: an instance's death stopped every switch
+
+## How it showed
+An independent test killed one of three instances at 6 Mpps, on cores that were 30% busy. As the successors were named, nothing left the tier for 0.3 s, and the other instances' flows lost over a million packets.
+
+## Cause
+A switch keeps the dead worker's packets for the 2.2 s of a failover, which is millions. It numbered them all in the turn that brought the fence, and looked through them all again as each successor spoke.
+
+## Fix
+The dead owner's queue should be dropped a little at a time.
+
+## Tests
+It has none yet.

@@ -1,0 +1,24 @@
++++
+status = "open"
+severity = "high"
+breaks = ["D39"]
+harm = "outage"
+summary = "When backends' answers overload the tier, a VIP's clients or a named tenant can lose every packet."
+when = "Backends' answers overload the workers, and three quarters of the other packets are for one address or from one named tenant."
+effect = "Those light senders are taken for a flood, and none of their packets pass until the overload ends."
+remedy = "Scale up."
++++
+
+# starved-clients: the lightest senders lost every packet in an overload of backends' answers
+
+## How it showed
+In an independent test backends sent 900,000 packets a second to a VIP's clients, who sent 2,000. From the third second on none of the clients' packets passed, though about half of all packets did. The same befell an unrelated named tenant.
+
+## Cause
+The vote for a flood left the backends' packets out, so the clients won it, and any shedding then made the winner a flood. A flood's lane is served only when the other is empty, which it never was.
+
+## Fix
+A party should be a flood only if the others fit the link without it.
+
+## Tests
+It has none yet.

@@ -1,0 +1,24 @@
++++
+status = "open"
+severity = "low"
+breaks = ["D38"]
+harm = "outage"
+summary = "A small store that is full of short packets takes over twice its limit in memory."
+when = "`limits.switch_store_total` is far below its default, and the store fills with nearly empty packets."
+effect = "With a limit of 64 MiB a switch grew by about 150 MiB. A cap on its memory of twice the limit would end it."
+remedy = "Allow a switch three times `limits.switch_store_total`."
++++
+
+# store-memory: a small store takes more than twice its limit
+
+## How it showed
+An independent test filled a store of 64 MiB with empty datagrams while eight instances stood still. The switch grew from 21 MiB to 165 and 177. The default of 1 GiB held.
+
+## Cause
+A waiting packet is charged 16 bytes beside its own. It takes 35, or 67 just after its queue's index has doubled. Rings are not charged at all.
+
+## Fix
+None has been tried. A waiting packet should be charged what it takes.
+
+## Tests
+It has none yet.
