@@ -680,19 +680,29 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
 - [crash-loses-counts](bugs/crash-loses-counts.md) (**limit**): a node's last counts die with it
+- [cut-multiplexer](bugs/cut-multiplexer.md) (**open**): links keep returning to a multiplexer that loses their datagrams
+- [cut-store](bugs/cut-store.md) (**open**): a cut-off instance's backlog delays the sound instances' flows
 - [deadline-offset](bugs/deadline-offset.md): a drain's deadline loses its offset from UTC
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
+- [death-stalls-switches](bugs/death-stalls-switches.md) (**open**): an instance's death stopped every switch
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
+- [frozen-scheduler](bugs/frozen-scheduler.md) (**open**): threads stayed pinned while their scheduler was frozen or exiting
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [old-snapshots](bugs/old-snapshots.md): an old copy of the log had an old count of deaths
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
+- [rack-collapse](bugs/rack-collapse.md) (**open**): with no scheduler, a failover leaves a standing overload
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
+- [shed-checks](bugs/shed-checks.md) (**open**): an overload took healthy backends out
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
+- [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
+- [starved-clients](bugs/starved-clients.md) (**open**): the lightest senders lost every packet in an overload of backends' answers
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
+- [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
 - [stopped-switch-routed](bugs/stopped-switch-routed.md) (**requirement**): flows end if the router keeps sending to a switch that has stopped
+- [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
