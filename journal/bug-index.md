@@ -99,8 +99,11 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-health](bugs/backlog-health.md): healthy backends were marked down after an outage
 - [check-never-acks](bugs/check-never-acks.md): an HTTP check takes out a healthy backend whose status comes in a second write
 - [check-without-push](bugs/check-without-push.md): an HTTP check fails at a backend that waits for PSH
+- [dear-backend-stream](bugs/dear-backend-stream.md) (**open**): a backend's stray datagram cost a digest for every VIP of the tier
+- [dear-one-source-port](bugs/dear-one-source-port.md) (**open**): a scan from one source port made each of its packets read thousands of records
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
 - [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
+- [former-backends-freeze](bugs/former-backends-freeze.md) (**open**): one change of backends froze every node for seconds
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
 - [forwarded-hold-down](bugs/forwarded-hold-down.md): a new port forward ignored its port's hold-downs
 - [gone-stream-after-death](bugs/gone-stream-after-death.md): After a failover, a removed backend's UDP stream reaches its former client from the pool
@@ -110,6 +113,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [kill-default-forward](bugs/kill-default-forward.md): `--tenant default` misses connections through that tenant's forwards
 - [kill-default-tenant](bugs/kill-default-tenant.md): `ferry flow kill --tenant default` ends the backends' own connections
 - [kill-untold-ping](bugs/kill-untold-ping.md): neither end of a killed ping is told
+- [many-forwards-removed](bugs/many-forwards-removed.md) (**open**): once 2,049 forwards had been removed, every failover barred UDP at every VIP
 - [one-blind-checker](bugs/one-blind-checker.md): one instance could take a backend out for all, or keep it out
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
 - [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md) (**open**): a leader with a slow clock puts off a drain's deadline for its successors too
@@ -153,9 +157,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [slow-kill](bugs/slow-kill.md): with a slow log, `ferry flow kill` ended nothing
 - [traffic-vip-form](bugs/traffic-vip-form.md): `ferry traffic --vip` rejected the form that it prints
 - [unconfirmed-in-force](bugs/unconfirmed-in-force.md): a change was called in force while the nodes of a lost log ignored it
+- [viewer-memory](bugs/viewer-memory.md) (**open**): a viewer could exhaust a coordinator's memory
+- [viewer-traces-shed](bugs/viewer-traces-shed.md) (**open**): a viewer's traces made a worker shed live traffic
 
 ## Configuration
 
+- [bulk-change](bugs/bulk-change.md) (**open**): a change to all tenants deposes the leader that is asked
 - [crowded-search](bugs/crowded-search.md): other tenants' flows hid the one that a new backend would end
 - [cut-config](bugs/cut-config.md): a file that was cut short near its end was accepted
 - [default-slots](bugs/default-slots.md): with one public address, the default `slots` left each 1,000 ports and not the promised 1,500
@@ -332,6 +339,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [mtu-spreads](bugs/mtu-spreads.md): one instance's stale MTU spread to the whole tier
 - [neighbour-churn](bugs/neighbour-churn.md): unrelated neighbour entries starve every path
 - [neighbours-mtu](bugs/neighbours-mtu.md): one tenant's machine set the MTU for every tenant on its hypervisor
+- [new-next-hops](bugs/new-next-hops.md) (**open**): thousands of new next hops stopped a worker's packets
 - [no-descriptors](bugs/no-descriptors.md): a worker that is out of descriptors drops accepted packets, and anybody can bring that about
 - [oversize-bundle](bugs/oversize-bundle.md): edge bundles exceed the path's MTU
 - [release-before-sent](bugs/release-before-sent.md): a source releases while its last packets are still on its own host
@@ -528,12 +536,15 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [arp-stalls-switch](bugs/arp-stalls-switch.md): one tenant's ARP requests delay every other tenant's packets
 - [folded-for-good](bugs/folded-for-good.md) (**open**): Nothing is folded or unfolded once it is there
+- [folded-limits](bugs/folded-limits.md) (**open**): limits that assume equal slots were far too low in a home slot
 - [forced-route-takeover](bugs/forced-route-takeover.md): a named tenant's flows were not ended when a route in `edge.routes` took its hosts
 - [forged-too-big](bugs/forged-too-big.md) (**open**): one tenant can lower a server's path MTU for all who share its public address
 - [fullest-own-address](bugs/fullest-own-address.md): the fullest slot's figure is too low for a tenant with addresses of its own
 - [misleading-page](bugs/misleading-page.md): the page and the status showed figures that were old, low or misleading
 - [neighbour-unpairs](bugs/neighbour-unpairs.md): hosts changed their public address when other addresses came or went
+- [neighbours-closed-port](bugs/neighbours-closed-port.md) (**open**): one tenant's closed port refused another tenant's clients
 - [one-tenant-wears-out-server](bugs/one-tenant-wears-out-server.md): one tenant could keep all others from a server
+- [own-address-dead-switch](bugs/own-address-dead-switch.md) (**open**): after a switch died, a tenant with its own address could open no TCP
 - [quota-ratchet](bugs/quota-ratchet.md): each rescale let a tenant at its quota take more ports
 - [stalled-packets-change-tenant](bugs/stalled-packets-change-tenant.md): a packet that has waited is taken for the next tenant's
 - [status-misses-absence](bugs/status-misses-absence.md): the status overlooked what was not there
