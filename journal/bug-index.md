@@ -281,6 +281,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [dns-timeout](bugs/dns-timeout.md): `timeouts.dns_ntp` is silently capped by `timeouts.udp`
 - [drain-and-switch](bugs/drain-and-switch.md): a switch's crash reset the connections of a healthy backend that was draining
 - [early-reuse-late-data](bugs/early-reuse-late-data.md): a late segment reaches the next client of a port that was taken early
+- [endless-loss](bugs/endless-loss.md) (**open**): short losses prolong a quarantine only for a bounded time
 - [forged-handshake](bugs/forged-handshake.md): someone who can forge both ends of a connection can end it without seeing it
 - [forged-odd-answers](bugs/forged-odd-answers.md): Forged packets in a resolver's name let finished lookups fill the pool
 - [forged-strays](bugs/forged-strays.md) (**open**): forged packets in a server's name keep tenants from that server
@@ -292,20 +293,24 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [half-close](bugs/half-close.md): a half-closed connection died after four idle minutes
 - [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answered forged TCP segments with no limit
 - [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
+- [losses-use-up-ports](bugs/losses-use-up-ports.md) (**open**): flows that are kept for losses give way too late
 - [lost-refusal](bugs/lost-refusal.md) (**limit**): a client that gets none of its errors is remapped unawares
 - [martian-error](bugs/martian-error.md): an ICMP error from a martian address reached tenants
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
+- [outage-remap](bugs/outage-remap.md): flows timed out while the tier lost their packets, and got other ports with no error
 - [paused-stream](bugs/paused-stream.md): a failover halved the wait for a stream that had paused
 - [renumbered-hairpin-listener](bugs/renumbered-hairpin-listener.md) (**open**): a tenant that listens to a VIP under another port is not told of a death
 - [renumbered-listener](bugs/renumbered-listener.md): a listener whose backend was shown another port was never told of a death
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
 - [retired-addresses-slow](bugs/retired-addresses-slow.md) (**open**): a large pool with many retired addresses makes new flows expensive
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
+- [returned-switch-holds-dns](bugs/returned-switch-holds-dns.md): a switch that came back kept lookups out for UDP's timeout
 - [reuse-hangs](bugs/reuse-hangs.md): short connections hang on a port that their server has in TIME-WAIT
 - [reused-port](bugs/reused-port.md): a busy connection was reset if it reused a port about 274 s after the last
 - [router-hold](bugs/router-hold.md) (**limit**): a silent switch costs new flows until the router has left it
 - [same-first-number](bugs/same-first-number.md) (**open**): a device that reconnects from the same port and sequence number hangs for two hours
 - [same-mac](bugs/same-mac.md): a range's new holder with the same MAC address got the old holder's flows
+- [shed-drain](bugs/shed-drain.md): an overload reset the connections of a draining backend that answered everything
 - [stale-notice](bugs/stale-notice.md): the error for an ended flow came after the next flow between its ends had begun
 - [steered-handshake](bugs/steered-handshake.md) (**open**): a retransmitted SYN went to another backend
 - [stray-syn-ack](bugs/stray-syn-ack.md): one stray SYN-ACK in 255 passed for the answer to a client's new SYN
@@ -591,6 +596,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## The age of packets
 
 - [changed-rate](bugs/changed-rate.md): a clock that changes its rate unseen makes a very late answer look prompt
+- [doubtful-after-outage](bugs/doubtful-after-outage.md): prompt answers were refused after all instances had stood still
 - [drifting-ages](bugs/drifting-ages.md) (**limit**): after a long wait and a move, an answer is judged by the wrong clock
 - [early-packet](bugs/early-packet.md): a switch takes a packet from before it joined, and its flow is remapped
 - [faster-owner](bugs/faster-owner.md): a UDP flow that moves to a slower clock while its packet waits is remapped
@@ -697,6 +703,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
 - [death-stalls-switches](bugs/death-stalls-switches.md) (**open**): an instance's death stopped every switch
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
+- [forget-ends-quarantine](bugs/forget-ends-quarantine.md): to forget a dead switch let a dead owner's flows be remapped
+- [forgotten-by-all](bugs/forgotten-by-all.md) (**open**): only running nodes remember that a switch was forgotten
 - [frozen-scheduler](bugs/frozen-scheduler.md) (**open**): threads stayed pinned while their scheduler was frozen or exiting
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
@@ -712,7 +720,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [starved-clients](bugs/starved-clients.md) (**open**): the lightest senders lost every packet in an overload of backends' answers
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
 - [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
-- [stopped-switch-routed](bugs/stopped-switch-routed.md) (**requirement**): flows end if the router keeps sending to a switch that has stopped
+- [stopped-switch-routed](bugs/stopped-switch-routed.md): flows ended if the router kept sending to a switch that had stopped
 - [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused

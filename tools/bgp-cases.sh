@@ -13,7 +13,7 @@ end() { kill "-$1" "${pid[$2]}" && { wait "${pid[$2]}" 2> /dev/null || [[ $1 == 
 
 start_switch() {
     spawn "switch$1" "s$1" "$FERRY" switch --id "$1" --listen "198.19.1$1.2:7100" --edge $shared:14100 \
-        --metrics "198.19.1$1.2:9701" --keys .ferry/keys --state-dir "state$1" --coordinators "$coordinators"
+        --metrics "198.19.1$1.2:9701" --drain-timeout 2s --keys .ferry/keys --state-dir "state$1" --coordinators "$coordinators"
 }
 start_bird() { spawn "bird-$1" "$1" bird -f -c "$1.conf" -s "$1.ctl"; }
 start_announcer() {

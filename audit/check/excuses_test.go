@@ -90,7 +90,7 @@ func TestFaultsExcuseOnlyWhatTheDocumentsSay(t *testing.T) {
 	switchLeaves := fault(record.Term, 4*second, "switch-0")
 	// No packet comes through this one.
 	drained := fault(record.Term, 4*second, "switch-2")
-	drained.Begin -= second
+	drained.Begin -= plan.DrainTimeout
 	blink := fault(record.Freeze, 200*time.Millisecond, "switch-0")
 	stall := []record.Note{{Begin: start + 11*second, End: start + 11*second + 60*time.Millisecond, Stall: true}}
 	starved := func(node string, length time.Duration) []record.Note {

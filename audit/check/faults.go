@@ -76,6 +76,8 @@ type timeline struct {
 	silent [plan.Switches]spans
 	// For each switch: when it had SIGTERM, and may have finished draining.
 	drained [plan.Switches]spans
+	// lost is when a switch that has ended may have lost packets. A quarantine lasts for a timeout after that.
+	lost spans
 	// stillWatermark is when the watermark may have stood still.
 	stillWatermark spans
 	// awaited is the same, but a silent switch counts only until a slot that is asked for a new flow must give up on it.
@@ -218,7 +220,8 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 			t.out[id] = append(t.out[id], span{s.begin, joined})
 		}
 		t.out[id] = t.edged(union(t.out[id]))
-		t.drained[id] = t.edged(t.afterDraining(name, passed[id]))
+		t.drained[id] = t.edged(t.afterDraining(name))
+		t.lost = union(t.lost, t.lostAt(name))
 		t.stale[id] = union(t.unsettled, t.out[id].extended(mendsWithin), t.outOfTouch(name))
 	}
 	// A fence counts only once so many switches have it that "every majority includes one of them".
@@ -231,27 +234,27 @@ func (t *timeline) traceControl(passed [plan.Switches]spans) {
 	}
 }
 
-// The defaults of FERRY_DRAIN_QUIET and FERRY_DRAIN_TIMEOUT.
-const drainQuiet, drainTimeout = time.Second, 30 * time.Second
-
-// afterDraining is what is left of each termination of a switch, which "serves until no packet has come for a second",
-// and only then "gives up its vote".
-func (t *timeline) afterDraining(name string, passed spans) (list spans) {
+// afterDraining is what is left of each termination of a switch, which serves for its drain timeout and only then
+// "gives up its vote".
+func (t *timeline) afterDraining(name string) (list spans) {
 	for _, f := range t.faults {
-		if !(moment{f}).has(record.Term, name) {
-			continue
-		}
-		busyUntil := f.Begin
-		for _, s := range passed.meeting(span{f.Begin, f.End}) {
-			if s.begin+t.doubt < busyUntil+drainQuiet {
-				busyUntil = max(busyUntil, s.end)
-			}
-		}
-		if drained := min(busyUntil+drainQuiet, f.Begin+drainTimeout) - t.doubt; drained < f.End {
+		if drained := f.Begin + plan.DrainTimeout - t.doubt; (moment{f}).has(record.Term, name) && drained < f.End {
 			list = append(list, span{drained, f.End})
 		}
 	}
 	return union(list)
+}
+
+// lostAt is when the router may have sent packets to a switch that had ended. Its drain timeout is far below the hold time.
+func (t *timeline) lostAt(name string) (list spans) {
+	holdTime := plan.RouterHoldTime * 11 / 10
+	for _, s := range t.killed(name) {
+		list = append(list, span{s.begin, min(s.begin+holdTime, s.end+mendsWithin)})
+	}
+	for _, s := range t.afterDraining(name) {
+		list = append(list, span{s.begin, s.begin + holdTime})
+	}
+	return list
 }
 
 // mayNotVote is true of a switch that is out, or that has drained. The latter loses no packet.
@@ -347,7 +350,7 @@ func (t *timeline) mayKeepFlows(during span) bool {
 
 // watermarkPasses is by when the watermark must have passed an instant, apart from its usual lag, or a slot must do without it.
 func (t *timeline) watermarkPasses(mark instant) instant {
-	for _, s := range t.awaited {
+	for _, s := range union(t.awaited, t.lost.extended(plan.UDPTimeout)) {
 		if s.begin <= mark+usualLag {
 			mark = max(mark, s.end)
 		}

@@ -26,7 +26,7 @@ func TestAQuarantineOutlastsItsTimeoutOnlyWhileAPacketMayBeWaiting(t *testing.T)
 		{"UDP has as long", plan.UDP, 22400 * ms, nil, false},
 		{"and no longer", plan.UDP, 22600 * ms, nil, true},
 		{"a switch is frozen", plan.ICMP, 26 * second, from(21*second, 6*second, record.Freeze, "switch-1"), false},
-		{"or has had SIGTERM", plan.ICMP, 26 * second, from(21*second, 6*second, record.Term, "switch-1"), false},
+		{"or has had SIGTERM", plan.ICMP, 26 * second, from(20*second, 7*second, record.Term, "switch-1"), false},
 		{"or is cut off from the heir", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "instance-2"), false},
 		{"or from another", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "instance-3"), false},
 		{"but not from a coordinator", plan.ICMP, 26 * second, from(21*second, 6*second, record.Partition, "switch-1", "coordinator-0"), true},

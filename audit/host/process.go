@@ -40,7 +40,7 @@ func (h Host) arguments(node plan.Node) []string {
 		plan.Log:         {"log-member", "--members", members, "--disk", h.Disk(node)},
 		plan.Coordinator: {"coordinator", "--coordinators", coordinators, "--log", members},
 		plan.Switch: {"switch", "--coordinators", coordinators, "--listen", node.Listen().String(), "--edge", node.Public().String(),
-			"--state-dir", h.Disk(node), "--metrics", node.Health().String()},
+			"--state-dir", h.Disk(node), "--drain-timeout", plan.DrainTimeout.String(), "--metrics", node.Health().String()},
 		plan.Instance: {"instance", "--coordinators", coordinators, "--listen", node.Listen().String(), "--workers", strconv.Itoa(plan.Workers),
 			"--nat-log", filepath.Join(h.Out, record.NATLogDir), "--metrics", node.Health().String()},
 	}[node.Kind], "--id", strconv.Itoa(node.ID), "--keys", h.Plan.Keys())

@@ -49,6 +49,8 @@ const (
 	TCPTransitory  = 30 * time.Second
 	TCPEstablished = 60 * time.Second
 	PortHoldDown   = 2 * time.Second
+	// DrainTimeout is for how long a switch serves after SIGTERM. The audit's router leaves it in a tenth of that.
+	DrainTimeout = 2 * time.Second
 	// RouterHoldTime is the default of timing.router_hold_time.
 	RouterHoldTime = 30 * time.Second
 	// ExpiredAfter is the audit's own figure for a UDP flow. A move may add the time for which its state was on the way.

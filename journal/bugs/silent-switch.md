@@ -55,7 +55,7 @@ When a quarantine runs out, its worker asks every switch once more. A slot's sta
 
 ## Tests
 - `such_a_flow_is_not_remapped_when_its_packets_turn_to_another_switch`, `nor_is_a_dead_owners_flow_whose_packets_waited_in_a_frozen_switch_all_through_the_quarantine` and
-  `a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_the_router_has_left_that_or_it_is_forgotten` in `crates/sim/tests/races/remaps.rs`.
+  `a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_the_router_has_left_that_forgotten_or_not` in `crates/sim/tests/races/remaps.rs`.
 - `a_stream_that_only_a_silent_switch_has_seen_reaches_no_other_tenant_though_ports_are_short` and `udp_that_cannot_end_leaves_tcp_the_last_quarter_of_the_ports_and_of_the_room` in `crates/flows/tests/slot/overdue.rs`.
 - `a_connection_whose_packet_has_waited_for_longer_is_not_ended`, `an_established_connection_keeps_its_port_and_its_room_and_a_new_one_is_refused` and `one_at_a_vip_keeps_its_backend_too` in `crates/flows/tests/slot/overdue.rs`.
 - `a_tenants_handshake_is_kept_for_an_answer_that_waits_though_its_room_is_wanted` in `crates/sim/tests/races/watermark.rs`.

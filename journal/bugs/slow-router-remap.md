@@ -4,9 +4,9 @@ harm = "wrong answer"
 summary = "After an instance's death, a router that is slow to leave a frozen switch lets a UDP client get another port with no error."
 severity = "medium"
 breaks = ["B6", "D52"]
-when = "An instance dies, a switch freezes, and the router goes on sending to that switch for longer than `timing.router_hold_time`. Or an instance and a switch die, and an operator forgets the switch before the router has sent it nothing for a timeout."
+when = "An instance dies, a switch freezes, and the router goes on sending to that switch for longer than `timing.router_hold_time`."
 effect = "A UDP client of the dead instance can get another port or backend before any error. Nothing can tell that flow from a new one, so the status warns and `ferry_worker_flows_opened_in_doubt_total` counts it. The client gets its error if the switch wakes."
-remedy = "Set `timing.router_hold_time` to what your router takes. The shipped BIRD files take 9 s of the default 30. Wait for 10 s after the router has left a switch before you forget it."
+remedy = "Set `timing.router_hold_time` to what your router takes. The shipped BIRD files take 9 s of the default 30."
 +++
 
 # slow-router-remap: behind a router that breaks its setting, a dead owner's flow can be remapped
@@ -40,7 +40,7 @@ Neither was built.
 ## What Ferry reports
 - Once a switch has been silent for the hold time while some slot has had a death since it was last clean, the status warns, and asks the operator to check the router.
 - A successor counts each flow that it would have refused had it waited for that switch, in `ferry_worker_flows_opened_in_doubt_total`. If the router keeps to the setting, all of those are new.
-- `ferry forget` is the operator's word that the router has left. The successor then waits no longer, and counts flows in the same way for the rest of the hold time. The status does not warn of that.
+- `ferry forget` [does not shorten the wait](forget-ends-quarantine.md).
 - If the switch wakes, each waiting packet of the lost flow is refused with an ICMP error.
 
 ## Review

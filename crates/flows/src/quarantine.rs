@@ -167,10 +167,10 @@ impl Quarantine {
     }
 
     /// Whether a flow of the dead owner's may be live by a longer timeout than these.
-    pub fn allows_for_longer(&self, idle: &IdleTimeouts, watermark_ns: u64) -> bool {
+    pub fn allows_for_longer(&self, idle: &IdleTimeouts, due_ns: impl Fn(Class) -> u64) -> bool {
         [Class::Udp, Class::DnsNtp, Class::Echo].into_iter().any(|class| {
             self.timeouts[class as usize] > idle[class as usize]
-                && !self.refuses[class as usize].has_passed(watermark_ns)
+                && !self.refuses[class as usize].has_passed(due_ns(class))
         })
     }
 

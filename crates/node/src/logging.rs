@@ -67,7 +67,7 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         Event::Staying(Delay::Stuck(reason)) => warn!(%node, reason, "cannot drain yet, and keeps serving"),
         Event::Ready(ready) => info!(%node, ready, "readiness has changed"),
         Event::Departing(Departure::Draining) => {
-            info!(%node, "not ready; serving until the traffic has gone")
+            info!(%node, "not ready; serving until the router must have left")
         }
         Event::Departing(Departure::Resigning) => info!(%node, "giving up its vote, and emptying its store"),
         Event::Departing(Departure::Done) => info!(%node, "takes no more packets"),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_protocol::{ClusterState, Drain, Machine, Outbox, Switch};
+use ferry_protocol::{ClusterState, Machine, Outbox, Switch};
 use ferry_wire::datagram::{HEADER_BYTES, Header, Renewal, Standing, read_value};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Fence, Message, News, Order, Report};
@@ -101,18 +101,26 @@ fn a_worker_that_is_too_new_for_the_table_is_renewed_until_the_table_has_its_fen
 fn a_switch_that_has_said_that_it_is_done_renews_nobody() {
     let mut bench = Bench::new();
     assert!(bench.ask(1));
-    bench.turn(|switch, now| switch.leave(now, Drain { quiet: Duration::ZERO, timeout: SECOND }));
+    bench.turn(|switch, now| switch.leave(now, Some(Duration::ZERO)));
     assert!(!bench.ask(2));
 }
 
-/// A VXLAN network floods ARP and the like to every switch, wherever the routes lead.
+/// Each turn takes a second. A VXLAN network floods ARP and the like to every switch, wherever the routes lead.
 #[test]
-fn what_is_no_packet_of_a_flow_does_not_keep_a_switch_from_leaving() {
-    let mut bench = Bench::new();
-    let (peer, drain) = (bench.applicant.address, Drain { quiet: SECOND * 2, timeout: SECOND * 30 });
-    bench.turn(|switch, now| switch.leave(now, drain));
-    (0..3).for_each(|_| _ = bench.turn(|switch, now| switch.handle_edge(now, now, peer, b"chatter")));
-    assert!(!bench.ask(1), "it is not done");
+fn a_switch_serves_for_the_routers_hold_time_whether_or_not_anything_comes() {
+    for has_chatter in [false, true] {
+        let mut bench = Bench::new();
+        let peer = bench.applicant.address;
+        bench.turn(|switch, now| switch.leave(now, None));
+        for second in 1..=31 {
+            bench.turn(|switch, now| {
+                (0..u8::from(has_chatter)).for_each(|_| switch.handle_edge(now, now, peer, b"chatter"))
+            });
+            assert!(second < 31 || bench.ask(1), "it has stopped too soon");
+        }
+        bench.turn(|_, _| {});
+        assert!(!bench.ask(2), "it is not done");
+    }
 }
 
 #[test]

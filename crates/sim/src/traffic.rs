@@ -143,6 +143,8 @@ pub struct Traffic {
     pub switches: Vec<SwitchId>,
     busy_slots: Vec<SlotId>,
     lopsided: bool,
+    /// Whether some flows are never closed.
+    has_lasting_flows: bool,
     retries: bool,
     wider: Vec<Wider>,
     /// What [`Wider::Queries`] sends to port 53.
@@ -183,6 +185,7 @@ impl Traffic {
             switches: setup.switches().filter(|id| !setup.idle_switches.contains(&id.0)).collect(),
             busy_slots: setup.busy_slots.clone(),
             lopsided: setup.lopsided,
+            has_lasting_flows: setup.has(Wider::LongFaults) || setup.retries || setup.outages,
             retries: setup.retries,
             wider: setup.wider.clone(),
             at_dns_port: Class::AtDnsPort,
@@ -230,7 +233,7 @@ impl Traffic {
         } else {
             self.open(slot, nat, tcp)
         };
-        if self.wider.contains(&Wider::LongFaults) || self.retries {
+        if self.has_lasting_flows {
             let lasting = self.open.iter().filter(|&&flow| self.connections[flow].lasts).count();
             self.connections[flow].lasts = lasting < MOST_LASTING && (!tcp || self.dice.percent(30));
         }

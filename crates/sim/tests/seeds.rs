@@ -286,6 +286,14 @@ fn a_sample_of_seeds_in_which_a_switch_outlasts_the_routers_hold_time_passes() {
     assert!(branches.runs(Branch::LatePacketRefused) > 0, "{branches}");
 }
 
+#[test]
+fn no_flow_is_remapped_untold_for_the_packets_that_an_outage_has_lost() {
+    for (others, count) in [(0, 150), (Wider::Queries.seeds() + LOPSIDED_FROM, 50), (FEW_PORTS_FROM, 20)] {
+        let first = ferry_sim::OUTAGES + others;
+        assert_eq!(survey_sending(Class::Query, first..first + count, None, threads()).failures, [].into());
+    }
+}
+
 /// A switch gives up and is unlisted. Its packets of sixteen seconds ago still wait at a worker, whose flows then end.
 #[test]
 fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {
@@ -294,22 +302,22 @@ fn the_seed_in_which_packets_outlive_their_switch_remaps_no_flow() {
     }
 }
 
-// Known issue: journal/bugs/stopped-switch-routed.md
+/// It once showed journal/bugs/stopped-switch-routed.md.
 #[test]
-#[should_panic(expected = "sent nonsense")]
 fn the_seed_in_which_the_router_sends_a_stream_to_a_stopped_switch_gives_its_port_to_no_other_tenant() {
     if let Err(violation) = run(10275000003080006572, None, Detail::Nothing).verdict {
         panic!("{violation}");
     }
 }
 
-/// In the samples above, what goes to port 53 is not DNS. The one with tenants is missing here, since its seed
-/// 10300000000000000056 breaks `Promise::Stable` with real lookups.
+/// In most samples above, what goes to port 53 is not DNS.
 #[test]
 fn samples_with_reused_ports_and_with_silent_switches_pass_with_real_lookups_too() {
-    for (others, count) in
-        [(Wider::ReusedPorts.seeds(), 100), (Wider::SilentSwitches.seeds() + FEW_PORTS_FROM, 150)]
-    {
+    for (others, count) in [
+        (Wider::ReusedPorts.seeds(), 100),
+        (Wider::ReusedPorts.seeds() + Wider::Tenants.seeds(), 200),
+        (Wider::SilentSwitches.seeds() + FEW_PORTS_FROM, 150),
+    ] {
         let first = Wider::Queries.seeds() + others;
         assert_eq!(survey_sending(Class::Query, first..first + count, None, threads()).failures, [].into());
     }

@@ -16,6 +16,7 @@ use super::refusals::Orphans;
 use crate::aliases::Aliases;
 use crate::balance::Candidate;
 use crate::clock::Deadline;
+use crate::context::before;
 use crate::due::Stage;
 use crate::hash::scale;
 use crate::key::{Key, Kind, Tuple, Way};
@@ -28,7 +29,8 @@ use crate::timeouts::Class;
 use crate::{Cause, Context, Discard, Lookup, balance};
 
 /// How long a draining backend may leave a client's retransmissions unanswered. Linux sends three more in that time.
-const RETRANSMISSIONS_LAST_NS: u64 = 7_000_000_000;
+pub(super) const RETRANSMISSIONS_LAST: Duration = Duration::from_secs(7);
+const RETRANSMISSIONS_LAST_NS: u64 = RETRANSMISSIONS_LAST.as_nanos() as u64;
 /// A switch that is silent for longer may lose the answers to all of those.
 const SWITCH_IS_SILENT_AFTER: Duration = Duration::from_millis(1500);
 /// How long it may leave DNS or NTP queries unanswered. Resolvers try again after a second at the soonest.
@@ -177,7 +179,7 @@ impl Slot {
     /// The flow that the backend would confuse with this one.
     fn rival(&self, flow: &Flow, replaced: Option<Place>, now_ns: u64, cx: &Context) -> Option<&Record> {
         let found = self.table.find(&flow.server_key()).filter(|&found| Some(found) != replaced)?;
-        Some(self.table.get(found)).filter(|record| !record.is_due(cx.due(now_ns)))
+        Some(self.table.get(found)).filter(|record| !cx.has_ended(record, now_ns))
     }
 
     fn has_orphan(&self, flow: &Flow, backend: SocketAddr, now_ns: u64, cx: &Context) -> bool {
@@ -275,8 +277,13 @@ impl Slot {
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let record = self.table.get(place);
+        // Its answer may be waiting at a switch that is behind.
+        let is_overdue = |since_ns| {
+            before(now_ns, delay_of_answers(cx)) >= since_ns + QUERIES_LAST_NS
+                && !may_lose_answers(Duration::from_nanos(now_ns - since_ns), cx)
+        };
         if is_query_for_old_backend(record, self.aliases(), way, payload, cx)
-            && record.tcp.queries_open_since_ns().is_some_and(|since| now_ns >= since + QUERIES_LAST_NS)
+            && record.tcp.queries_open_since_ns().is_some_and(is_overdue)
         {
             cx.count_ended(Cause::Unanswered);
             self.remove(place, now_ns, cx);
@@ -297,7 +304,7 @@ impl Slot {
     ) -> Option<Deadline> {
         let Record { flow, tcp, deadline, .. } = self.table.get(place);
         (way == Way::ToVip
-            && !may_lose_answers(cx)
+            && !may_lose_answers(RETRANSMISSIONS_LAST, cx)
             && tcp.is_retransmitted_by_client(segment)
             && cx.policy.is_draining(flow, self.aliases()))
         .then(|| {
@@ -305,9 +312,9 @@ impl Slot {
         })
     }
 
-    /// Once a switch has fallen silent, gives the flows that were waiting for such an answer their whole timeout again.
+    /// Once answers may have been lost, gives the flows that were waiting for such an answer their whole timeout again.
     pub(super) fn excuse_backends(&mut self, now_ns: u64, cx: &Context) {
-        let is_silent = may_lose_answers(cx);
+        let is_silent = may_lose_answers(RETRANSMISSIONS_LAST, cx);
         if std::mem::replace(&mut self.has_excused_backends, is_silent) || !is_silent {
             return;
         }
@@ -339,9 +346,14 @@ impl Slot {
     }
 }
 
-/// Whether the router may be sending a backend's answers into a dead switch.
-fn may_lose_answers(cx: &Context) -> bool {
-    cx.silent_switches.map_or(cx.lag, |it| it.lag_of_others) > cx.usual_lag + SWITCH_IS_SILENT_AFTER
+/// How much further behind than usual a switch is that the router may still use.
+fn delay_of_answers(cx: &Context) -> Duration {
+    cx.silent_switches.map_or(cx.lag, |it| it.lag_of_others).saturating_sub(cx.usual_lag)
+}
+
+/// A backend's silence counts only if the tier is known to have neither lost nor delayed its answers in the last `span`.
+fn may_lose_answers(span: Duration, cx: &Context) -> bool {
+    delay_of_answers(cx) > SWITCH_IS_SILENT_AFTER || cx.losses.is_any_within(cx.now, span)
 }
 
 /// Whether a packet is a DNS or NTP query whose flow's backend takes no new connections, while another does.

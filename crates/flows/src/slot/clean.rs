@@ -118,7 +118,7 @@ impl Slot {
     /// The count of its deaths, if it is clean and the table does not say so yet.
     pub fn report_clean(&self, cx: &Context) -> Option<u8> {
         let (policy, search) = (&cx.policy, self.clean_search?);
-        let heard_ns = self.answered_ns.max(cx.watermark_ns(self.clock.read_ns(cx.now)));
+        let heard_ns = self.answered_ns.max(self.all_notes_due_ns(self.clock.read_ns(cx.now), cx.lag, cx));
         let is_clean = (search.ports, search.next) == (policy.pool.ports_of(self.id), None)
             && Class::CONNECTIONLESS.into_iter().all(|class| self.knows_orphans(class, heard_ns))
             && !self.quarantine.expects_udp(heard_ns)

@@ -19,7 +19,7 @@ impl Slot {
         // Room is the whole worker's, so this slot's idle flows may be what keeps another's new ones out.
         // A port that waits to be forwarded keeps new flows out too.
         if cx.is_crowded
-            || cx.silent_switches.is_some() && cx.policy.held_ports().any(|(_, slot)| slot == self.id)
+            || cx.reason_to_keep().is_some() && cx.policy.held_ports().any(|(_, slot)| slot == self.id)
         {
             self.give_up(now_ns, cx);
         }
@@ -27,10 +27,12 @@ impl Slot {
         self.lapse(now_ns, cx);
         self.report_draining_ports(cx);
         self.seek_unclean_flows(&cx.policy);
-        self.ports.streams.sweep(cx.watermark_ns(now_ns).max(self.given_up.of_all_classes_ns()));
-        self.answered_ns = self.answered_ns.max(cx.watermark_ns(now_ns));
+        self.note_watermark(cx.lag, cx);
+        self.ports
+            .streams
+            .sweep(self.all_notes_due_ns(now_ns, cx.lag, cx).max(self.given_up.of_all_classes_ns()));
         let ending = self.ending();
-        self.table.expire(cx.due(now_ns), budget, |record| {
+        self.table.expire(cx.due(now_ns), cx.may_be_live(now_ns), budget, |record| {
             // Its draining backend has left its client waiting.
             let cause = record.tcp.retransmits_in_vain().then_some(Cause::Unanswered);
             end_flow(ending, &mut self.ports, &mut self.quarantine, &record, cause, now_ns, cx)
@@ -69,6 +71,7 @@ pub(super) fn end_flow(
     if let Some(cause) = cause {
         cx.announce_end(slot, record, &ports.aliases, cause);
     }
+    let (had_lapsed, record) = (record.has_lapsed(lapsed_by_ns), &cx.as_last_renewed(record, now_ns));
     if would_surprise_successor(&record.flow, &ports.aliases, slot, deaths, &cx.policy) {
         quarantine.hold_down_successors_port(record.held_down_until(&cx.policy.waits, cx.age_error));
     }
@@ -78,7 +81,7 @@ pub(super) fn end_flow(
     } else {
         backend_streams::note(ports, record, &cx.policy);
     }
-    if !record.has_lapsed(lapsed_by_ns) {
+    if !had_lapsed {
         cx.quotas.note_port(slot, &record.flow, -1);
     }
     cx.note_port(slot, &record.flow, &ports.aliases, false);

@@ -12,6 +12,7 @@
 //! A dead owner's flows cannot be told, so a successor counts each new flow that could be one of those.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use ferry_wire::packet::Protocol;
 
@@ -35,25 +36,31 @@ const SEARCH_LASTS_NS: u64 = 1_000_000_000;
 impl Slot {
     /// No packet of this class that reached the tier before this reading is still waited for.
     pub(super) fn settled_ns(&self, class: Class, now_ns: u64, cx: &Context) -> u64 {
-        cx.watermark_ns(now_ns).max(self.given_up.by_class_ns[class as usize])
+        self.notes_due_ns(class, now_ns, cx.lag, cx).max(self.given_up.by_class_ns[class as usize])
     }
 
     /// Whether the watermark is far behind, and the slot may have kept idle flows with this timeout for over a second.
     pub(super) fn keeps_idle_flows(&self, timeout_ns: u64, cx: &Context) -> bool {
         let has_searched = self.clock.read_ns(cx.now) < self.given_up.searched_ns + SEARCH_LASTS_NS;
+        let timeout = Duration::from_nanos(timeout_ns);
         cx.lag > cx.timeout
             && !(has_searched && cx.silent_switches.is_some_and(|it| it.have_outlasted(timeout_ns)))
+            || cx.losses.lag_of_giving_way(cx.now, Duration::ZERO, timeout) > Duration::ZERO
     }
 
     /// [`Self::flows`], without the timed-out ones that the slot would give up if room ran short. The others move with
     /// the slot, so a plan must find room for them.
     pub fn flows_needing_room(&self, cx: &Context) -> u32 {
-        let Some(silent) = cx.silent_switches.filter(|_| self.live_flows() < self.flows()) else {
+        let Some(silent) = cx.reason_to_keep().filter(|_| self.live_flows() < self.flows()) else {
             return self.flows();
         };
-        let by_ns = self.table.lapsed_by_ns();
+        let now_ns = self.clock.read_ns(cx.now);
+        let by_ns = self.table.lapsed_by_ns().min(before(now_ns, silent.lag_of_others));
+        let must_stay = cx.must_stay(now_ns, silent.lag_of_others);
         let gives_way = |record: &Record| {
-            record.has_lapsed(by_ns) && silent.have_outlasted(awaited_ns(record, &cx.policy.waits))
+            record.has_lapsed(by_ns)
+                && !must_stay(record)
+                && silent.have_outlasted(awaited_ns(record, &cx.policy.waits))
         };
         let count = |stage| self.table.due_by(stage, by_ns, gives_way).len() as u32;
         self.flows() - count(Stage::Handshake) - count(Stage::Open)
@@ -68,7 +75,12 @@ impl Slot {
     /// Whether a new flow is let in only on the router's word: a silent switch may hold the packets of a lost one with these ends.
     pub(super) fn opens_in_doubt(&self, key: &Key, class: Class, now_ns: u64, cx: &Context) -> bool {
         self.given_up.at_ns > 0
-            && self.may_be_orphan(key, class, self.answered_ns.max(cx.watermark_ns(now_ns)), &cx.policy)
+            && self.may_be_orphan(
+                key,
+                class,
+                self.answered_ns.max(self.notes_due_ns(class, now_ns, cx.lag, cx)),
+                &cx.policy,
+            )
     }
 
     /// A late UDP packet or echo may be of an earlier flow with the same addresses. TCP has its sequence numbers for that.
@@ -78,18 +90,19 @@ impl Slot {
         (self.table.get(place).tcp.opened_ns() <= latest_opening_ns).then_some(()).ok_or(Discard::Late)
     }
 
-    /// Ends what is kept only for switches that the router left over a timeout ago. Returns whether a new flow may now fit.
+    /// Ends what is kept only for switches that the router left over a timeout ago, or for short losses. Returns whether a new flow may now fit.
     #[cold]
     pub(super) fn give_up(&mut self, now_ns: u64, cx: &mut Context) -> bool {
-        let Some(silent) = cx.silent_switches else { return false };
+        let Some(silent) = cx.reason_to_keep() else { return false };
         let (moment_ns, left_ns) =
             (before(now_ns, silent.lag_of_others), before(now_ns, silent.unrouted_for));
         let mut has_ended_some = false;
         for class in Class::CONNECTIONLESS {
             let is_over = silent.have_outlasted(self.quarantine.timeout_ns(class, &cx.policy));
+            let due_ns = self.notes_due_ns(class, now_ns, silent.lag_of_others, cx);
             let settled_ns = &mut self.given_up.by_class_ns[class as usize];
-            if is_over && moment_ns > *settled_ns {
-                (*settled_ns, has_ended_some) = (moment_ns, true);
+            if is_over && due_ns > *settled_ns {
+                (*settled_ns, has_ended_some) = (due_ns, true);
             }
         }
         let searches = now_ns >= self.given_up.searched_ns + SEARCH_GAP_NS;
@@ -97,21 +110,26 @@ impl Slot {
             self.given_up.searched_ns = now_ns;
             let (waits, ending) = (cx.policy.waits, self.ending());
             let lifetime_ns = |record: &Record| awaited_ns(record, &waits);
-            let is_idle = |record: &Record| silent.have_outlasted(lifetime_ns(record));
+            let (must_stay, may_be_live) =
+                (cx.must_stay(now_ns, silent.lag_of_others), cx.may_be_live(now_ns));
+            let is_silent = cx.silent_switches.is_some();
+            let is_idle = |record: &Record| silent.have_outlasted(lifetime_ns(record)) && !must_stay(record);
             let can_tell = Cell::new(cx.room_to_announce() > 0);
             let may_end = |record: &Record| can_tell.get() && is_idle(record);
             self.table.expire_those(moment_ns, may_end, |mut record| {
+                let may_be_live = is_silent || may_be_live(&record);
                 // Its port is held down as if the last packet that a silent switch can have had been this flow's.
                 let renewed = Deadline::after(left_ns, lifetime_ns(&record));
                 record.deadline = std::cmp::max_by_key(record.deadline, renewed, |it| it.as_ns());
                 // A connection needs no word, since its next segment is reset.
-                let cause = (record.flow.kind.protocol() != Protocol::Tcp).then_some(Cause::GivenUp);
+                let cause =
+                    (may_be_live && record.flow.kind.protocol() != Protocol::Tcp).then_some(Cause::GivenUp);
                 end_flow(ending, &mut self.ports, &mut self.quarantine, &record, cause, now_ns, cx);
                 can_tell.set(cx.room_to_announce() > 0);
                 has_ended_some = true;
             });
         }
-        if has_ended_some {
+        if has_ended_some && cx.silent_switches.is_some() {
             self.given_up.at_ns = self.given_up.at_ns.max(moment_ns);
         }
         has_ended_some || searches

@@ -42,7 +42,7 @@ impl Slot {
 
     /// Stops counting the flows that have timed out, unless this worker is catching up with their packets.
     pub(super) fn lapse(&mut self, now_ns: u64, cx: &mut Context) {
-        if cx.lag > cx.usual_lag + LAPSES_AFTER && cx.timeout != Duration::MAX {
+        if (cx.lag > cx.usual_lag + LAPSES_AFTER || !cx.losses.is_empty()) && cx.timeout != Duration::MAX {
             self.lapse_by(before(now_ns, LAPSES_AFTER), cx);
         }
     }

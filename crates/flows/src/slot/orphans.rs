@@ -68,8 +68,9 @@ impl Slot {
         cx: &mut Context,
     ) -> bool {
         let (Tuple { source: remote, destination: port }, policy) = (key.tuple, &cx.policy);
-        // A silent switch may have this stream's earlier packets, and never deliver them.
-        let unheard_ns = if cx.lag > cx.age_error { self.heard_ns(class, now_ns, cx) } else { now_ns };
+        // A silent switch may have this stream's earlier packets, and never deliver them. Or they may have been lost.
+        let lag = if cx.lag > cx.age_error { cx.lag } else { std::time::Duration::ZERO };
+        let unheard_ns = self.heard_ns(class, now_ns, cx).max(self.notes_due_ns(class, now_ns, lag, cx));
         let at_ns = cx.earliest_ns(now_ns).min(unheard_ns);
         let may_be_orphan = self.may_be_orphan(key, class, at_ns, policy);
         let is_stream =

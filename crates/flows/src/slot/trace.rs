@@ -44,8 +44,7 @@ impl Slot {
         let key = pinned.or_else(|| self.calling_out(lookup, packet, cx)).unwrap_or(*lookup).key;
         let now_ns = self.clock.read_ns(cx.now);
         let place = self.table.find(&key).filter(|&place| !self.end_if_removed(place, now_ns, cx));
-        let flow =
-            place.filter(|&place| self.is_open(place, cx.due(now_ns))).map(|it| self.table.get(it).flow);
+        let flow = place.filter(|&place| self.is_open(place, now_ns, cx)).map(|it| self.table.get(it).flow);
         let mapping = flow.map(|flow| {
             let ends = self.aliases().real_tuple(flow.leaving(key.way));
             (

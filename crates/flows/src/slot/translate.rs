@@ -105,7 +105,7 @@ impl Slot {
         let found = self.table.find_hashed(lookup.hash, &lookup.key);
         let (place, was_open) = match found.filter(|&place| !self.end_if_removed(place, now_ns, cx)) {
             Some(place)
-                if self.is_open(place, cx.due(now_ns))
+                if self.is_open(place, now_ns, cx)
                     && !self.is_superseded(place, lookup, payload)
                     && !self.is_drained(place, lookup, payload, cx) =>
             {

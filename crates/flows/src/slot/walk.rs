@@ -57,7 +57,7 @@ impl Slot {
                 let ends = cx.policy.ends(&record.flow, self.aliases());
                 selector.selects(&ends, !record.flow.kind.is_nat(), record.flow.inside())
                     && only.is_none_or(|ports| ports.used_by(&ends, !record.flow.kind.is_nat()).is_some())
-                    && self.is_open(place, cx.due(now_ns))
+                    && self.is_open(place, now_ns, cx)
             };
             match purpose {
                 Purpose::Find(wanted) if is_wanted(record, self.aliases(), wanted, now_ns) => {}
@@ -89,9 +89,10 @@ impl Slot {
     /// Takes one step of a search, begun `from` 0, for what still has a longer timeout than a new UDP flow or echo would
     /// get, or a port or a backend that a successor would take too early. Gives where to go on, unless there is nothing. It does not go past what it finds.
     pub fn seek_lowered_timeouts(&self, from: u32, cx: &Context) -> Option<u32> {
-        let (idle, watermark_ns) = (&cx.policy.waits.idle, cx.watermark_ns(self.clock.read_ns(cx.now)));
-        if self.quarantine.allows_for_longer(idle, watermark_ns)
-            || self.quarantine.holds_down_successors_port(watermark_ns)
+        let (idle, now_ns) = (&cx.policy.waits.idle, self.clock.read_ns(cx.now));
+        let due_ns = |class| self.notes_due_ns(class, now_ns, cx.lag, cx);
+        if self.quarantine.allows_for_longer(idle, due_ns)
+            || self.quarantine.holds_down_successors_port(due_ns(Class::Udp))
         {
             return Some(from);
         }

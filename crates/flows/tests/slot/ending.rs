@@ -177,6 +177,27 @@ fn a_connection_that_a_draining_backend_leaves_unanswered_is_reset_wherever_it_h
 }
 
 #[test]
+fn but_not_while_the_tier_may_be_shedding_its_answers() {
+    let mut tier = Tier::new(&before());
+    connect(&mut tier, CLIENT);
+    tier.balances(&udp(CLIENT, DNS));
+    tier.configure(&replaced(None));
+    for second in 0..20 {
+        assert_eq!(tier.balances(&request()), BACKEND);
+        if (2..10).contains(&second) {
+            assert_eq!(tier.balances(&udp(CLIENT, DNS)), BACKEND);
+        }
+        match second {
+            0 => tier.wait(SECOND),
+            _ => crate::losses::shed(&mut tier, SECOND),
+        }
+    }
+    tier.wait(SECOND * 15);
+    tier.expire();
+    assert!(tier.notices().is_empty(), "it was reset");
+}
+
+#[test]
 fn a_segment_that_was_overtaken_is_not_taken_for_a_sign_of_that() {
     let mut tier = Tier::new(&before());
     connect(&mut tier, CLIENT);
@@ -222,6 +243,16 @@ fn a_dns_client_leaves_a_draining_backend_between_queries_or_once_it_is_silent()
         }
         assert_eq!(tier.balances(&query), NEXT_BACKEND);
     }
+}
+
+#[test]
+fn but_not_while_its_answer_may_be_waiting_in_a_frozen_switch() {
+    let (mut tier, query) = (Tier::new(&before()), udp(CLIENT, DNS));
+    tier.balances(&query);
+    tier.configure(&replaced(None));
+    tier.wait(SECOND);
+    (tier.cx.lag, tier.cx.usual_lag) = (SECOND, SECOND / 2);
+    assert_eq!(tier.balances(&query), BACKEND);
 }
 
 #[test]

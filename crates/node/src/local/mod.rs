@@ -60,6 +60,8 @@ pub struct Options {
     pub cores: Option<Cores>,
     /// The name of a scheduler for them, in place of that.
     pub scheduler: Option<String>,
+    /// For a caller whose router leaves a switch much sooner than `timing.router_hold_time`.
+    pub drain_timeout: Option<Duration>,
     /// The switches and instances that use UDP even with their neighbours.
     pub keep_to_udp: fn(Process) -> bool,
     /// Whether the log is reached through [`Layout::relays`], which the caller then serves.
@@ -83,6 +85,7 @@ impl Options {
             node_flags: Vec::new(),
             cores: None,
             scheduler: None,
+            drain_timeout: None,
             keep_to_udp: |_| false,
             log_relays: false,
             stock_etcd: None,
@@ -335,6 +338,9 @@ impl Tier {
         command.args(self.arguments(process)).process_group(0);
         // A node of an older release would refuse the flag.
         command.envs(self.options.scheduler.iter().map(|name| ("FERRY_SCHEDULER", name)));
+        command.envs(
+            self.options.drain_timeout.map(|it| ("FERRY_DRAIN_TIMEOUT", format!("{}ms", it.as_millis()))),
+        );
         command.stdin(OwnedFd::from(self.claim.try_clone()?)).stdout(output.try_clone()?).stderr(output);
         if self.options.detached {
             command.env_remove(process::PARENT_VARIABLE);

@@ -91,6 +91,15 @@ impl Routing {
         self.routes.get(position(switch))?.as_ref()?.left_by
     }
 
+    /// When the router leaves it, unless it is ready again.
+    pub fn leaves_by(&self, now: Time, switch: SwitchId, timing: &Timing) -> Time {
+        let route = self.routes.get(position(Some(switch))).copied().flatten();
+        let unready_for = route.map_or(Duration::ZERO, |it| it.unready_for(now));
+        route
+            .and_then(|it| it.left_by)
+            .unwrap_or(now + timing.router_leaves_within.saturating_sub(unready_for))
+    }
+
     /// For how long the router has surely sent it nothing. None while it may still.
     pub fn unrouted_for(&self, now: Time, switch: Option<SwitchId>, timing: &Timing) -> Option<Duration> {
         self.routes.get(position(switch))?.as_ref()?.unready_for(now).checked_sub(timing.router_leaves_within)

@@ -84,7 +84,7 @@ impl Sending {
             roster: party.roster.clone(),
             mtus: party.next_hops.found_mtus.clone(),
             unready: party.watermark.routing.unready(party.now, party.membership.table().config.timing.lease),
-            holds: party.watermark.holds(party.now),
+            holds: party.watermark.holds(party.now, party.membership.table()),
         };
         party.membership.tell_worker(of.destination, of.epoch, offer);
         Self {

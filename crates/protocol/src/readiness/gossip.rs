@@ -60,3 +60,22 @@ fn period(timing: &Timing) -> Duration {
 pub fn lifetime(timing: &Timing) -> Duration {
     period(timing) * 4 + timing.lease_round()
 }
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::table::RoutingTable;
+    use ferry_wire::{ConfigFile, SwitchId};
+
+    use super::*;
+
+    #[test]
+    fn one_workers_report_of_a_ready_switch_reaches_the_others_and_then_dies_out() {
+        let timing = Timing::new(&RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap()));
+        let (mut gossip, nothing, mut report) =
+            (LatelyReady::default(), SwitchSet::default(), SwitchSet::default());
+        report.insert(SwitchId(3));
+        assert!(gossip.exchange(Time::ZERO, &report, &timing).is_empty());
+        assert_eq!(gossip.exchange(Time::ZERO + timing.lease_round(), &nothing, &timing), report);
+        assert!(gossip.exchange(Time::ZERO + lifetime(&timing), &nothing, &timing).is_empty());
+    }
+}

@@ -14,9 +14,7 @@ use crate::timing::Timing;
 impl Handler<'_> {
     pub fn follow(&mut self, changed: &Changed) {
         self.state.timing = Timing::new(self.membership.table());
-        if changed.members || changed.config {
-            self.state.watermark.losses.follow(self.now, self.membership.table());
-        }
+        self.state.watermark.evidence.follow(self.now, self.membership.table(), changed);
         if changed.members {
             let State { directory, clocks, lease, rings, .. } = &mut *self.state;
             directory.follow(self.membership.table());

@@ -95,6 +95,7 @@ impl Handler<'_> {
                 watermark.settled_at = now;
             }
             watermark.review(now, timing, directory);
+            watermark.evidence.show(cx);
             cx.usual_lag = timing.lease_round();
             slots.expire(
                 self.membership.table(),

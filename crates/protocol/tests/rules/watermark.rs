@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use ferry_protocol::Machine;
-use ferry_wire::datagram::{Header, Label, Origin, Renewal, Waited};
+use ferry_wire::datagram::{Continuity, Header, Label, Origin, Renewal, RenewalTrailer, Waited};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Order, Transfer};
 use ferry_wire::roster::Roster;
@@ -24,6 +24,9 @@ fn flows_left(workers: &mut Workers, who: WorkerId, waited: impl Fn(Duration) ->
         let (now, mut answer) = (workers.tier.now, Vec::new());
         let renewal = Renewal { clock: now, waited: waited(now - began), ..Renewal::default() };
         Header::Lease { asked_at: now }.write_with(&renewal, &mut answer);
+        // It has lost nothing.
+        ferry_wire::fixed::append(&RenewalTrailer::default(), &mut answer);
+        ferry_wire::fixed::append(&Some(Continuity::default()), &mut answer);
         for switch in SWITCHES {
             let from = workers.tier.life(NodeId::Switch(switch));
             workers.machine(who).handle_datagram(now, from, &answer);

@@ -5,7 +5,8 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::{Parser, Subcommand};
-use ferry_sim::{Defect, Detail, run, survey};
+use ferry_sim::traffic::Class;
+use ferry_sim::{Defect, Detail, run_sending, survey_sending};
 
 /// Runs Ferry's state machines under seeded faults, and checks every promise.
 #[derive(Parser)]
@@ -15,6 +16,9 @@ struct Arguments {
     /// Break something on purpose.
     #[arg(long, global = true)]
     defect: Option<Defect>,
+    /// Send real lookups to port 53, in the seeds that have queries.
+    #[arg(long, global = true)]
+    lookups: bool,
 }
 
 #[derive(Subcommand)]
@@ -37,13 +41,14 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let Arguments { command, defect } = Arguments::parse();
+    let Arguments { command, defect, lookups } = Arguments::parse();
+    let at_dns_port = if lookups { Class::Query } else { Class::AtDnsPort };
     let passed = match command {
         Command::Seeds { count, from, threads } => {
             let threads =
                 threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
             let began = Instant::now();
-            let survey = survey(from..from.saturating_add(count), defect, threads);
+            let survey = survey_sending(at_dns_port, from..from.saturating_add(count), defect, threads);
             print!("{}", survey.branches);
             survey.failures.iter().for_each(|(seed, violation)| println!("seed {seed}: {violation}"));
             let (failed, steps, simulated_s) =
@@ -55,7 +60,7 @@ fn main() -> ExitCode {
             failed == 0
         }
         Command::Replay { seed, detail } => {
-            let run = run(seed, defect, detail);
+            let run = run_sending(at_dns_port, seed, defect, detail);
             let verdict = run.verdict.as_ref().map_or_else(ToString::to_string, |()| "passed".into());
             // A pager may stop reading.
             _ = writeln!(std::io::stdout(), "{}{verdict}", run.transcript);

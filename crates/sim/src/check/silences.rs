@@ -1,13 +1,13 @@
 //! When a worker may not have heard from every switch, or not know of them all. No quarantine has to end in such a time,
 //! but a switch that is dead or frozen excuses one only until the router has left it, and a timeout more.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ferry_wire::config::TimingConfig;
 use ferry_wire::log::Record;
 use ferry_wire::{NodeId, Time};
 
+use super::losses::{Loss, Losses};
 use crate::fault::{Fault, Harm, Site};
 use crate::ms;
 
@@ -15,14 +15,12 @@ pub struct Silences {
     /// How long after one it may take until a leader is elected, and all have been heard.
     recovery: Duration,
     /// How long a worker may wait for the router, by the slowest clock.
-    router_leaves_within: Duration,
+    pub router_leaves_within: Duration,
     spans: Vec<Span>,
-    /// When the latest unbroken freeze of each switch began, and when it ends.
-    freezes: BTreeMap<NodeId, (Time, Time)>,
-    overflows: Vec<Overflow>,
-    /// Each that UDP or echoes have had.
-    pub timeouts: BTreeSet<Duration>,
-    /// A worker counts that from its own start at the earliest.
+    pub losses: Losses,
+    /// Until then the switches could not say that they had lost nothing, since format 9 was active.
+    pub unreported_until: Time,
+    /// A worker counts the router's hold time from its own start at the earliest.
     worker_joined_at: Time,
     /// When a switch last joined or went, or a move began. Only of those does a worker need a leader's word.
     changed_at: Option<Time>,
@@ -49,15 +47,6 @@ impl Span {
     }
 }
 
-/// A frozen switch's socket has dropped packets, whose clients may be owed a refusal. Each will send again within its timeout.
-struct Overflow {
-    froze_at: Time,
-    /// The router's hold time may be counted from this.
-    known_from: Time,
-    /// By then the workers must have been told that the switch has stopped waiting for those.
-    over_at: Time,
-}
-
 /// What may end a span early.
 #[derive(Clone, Copy, PartialEq)]
 pub enum End {
@@ -74,9 +63,8 @@ impl Silences {
             router_leaves_within: (router_hold_time * 11 / 10).max(router_hold_time + lease * 3 / 2) * 100
                 / 95,
             spans: Vec::new(),
-            freezes: BTreeMap::new(),
-            overflows: Vec::new(),
-            timeouts: BTreeSet::new(),
+            losses: Losses::default(),
+            unreported_until: Time::ZERO,
             worker_joined_at: Time::ZERO,
             changed_at: None,
         }
@@ -107,11 +95,6 @@ impl Silences {
             });
         }
         victims.iter().filter(|victim| is_crash && victim.is_switch()).for_each(|&it| self.lose(now, it));
-        let frozen = victims.iter().filter(|it| it.is_switch() && matches!(harm, Harm::Freeze | Harm::Pause));
-        for victim in frozen.filter_map(|it| it.node()) {
-            let (from, to) = self.freezes.entry(victim).or_insert((now, now));
-            (*from, *to) = (if *to < now { now } else { *from }, (now + *lasts).max(*to));
-        }
     }
 
     pub fn lose(&mut self, now: Time, site: Site) {
@@ -145,6 +128,12 @@ impl Silences {
             self.changed_at = Some(now);
         } else if site.is_worker() {
             self.worker_joined_at = now;
+            // It cannot know for how long a switch that has been forgotten was silent before that.
+            if let Some(left_at) =
+                Some(self.forgotten_ones_left_at() + self.recovery).filter(|&it| it > now + self.recovery)
+            {
+                self.losses.note(now, left_at);
+            }
             self.spans.iter_mut().filter(|it| it.to > now).for_each(|span| span.worker_joined_at = now);
         }
         self.end(now, End::Return(site));
@@ -160,26 +149,15 @@ impl Silences {
         caught.for_each(|span| span.backlog_until = now);
     }
 
-    /// The switch waits for the longest timeout that fits in its freeze.
-    pub fn overflowed(&mut self, now: Time, switch: NodeId, timeouts: &[Duration], lease: Duration) {
-        let Some((froze_at, _)) = self.freezes.remove(&switch) else { return };
-        // It got no packets once the router had left it.
-        let lasted = (now - froze_at).min(self.router_leaves_within);
-        // It counts from its last report, by its own clock, and allows a tenth for drift.
-        let fits = |timeout: &Duration| *timeout <= (lasted + lease / 4) * 6 / 5;
-        if let Some(timeout) = timeouts.iter().copied().filter(fits).max() {
-            // Each worker asks again within a quarter of a lease.
-            self.overflows.push(Overflow {
-                froze_at,
-                known_from: froze_at,
-                over_at: froze_at + lasted + timeout * 6 / 5 + lease / 2,
-            });
-        }
+    pub fn forgotten_ones_left_at(&self) -> Time {
+        let forgotten =
+            self.spans.iter().filter(|it| it.is_forgotten).map(|it| it.to + self.router_leaves_within);
+        forgotten.max().unwrap_or(Time::ZERO)
     }
 
     pub fn clear(&mut self) {
         self.spans.clear();
-        self.overflows.clear();
+        self.losses.spans.clear();
     }
 
     /// When the earliest silence began that may have kept a switch's clock from a worker at `time`. With none, that time itself.
@@ -209,22 +187,28 @@ impl Silences {
         let waits_from = spans().map(began).fold(self.worker_joined_at, Time::max);
         let longest_wait = self.router_leaves_within + timeout * 6 / 5 + self.recovery;
         let heard_by = |time| spans().fold(time, |time, span| span.prolong(time, self.recovery));
-        // An overflow excuses no more than that switch's silence could have: the router's hold time and the flow's own timeout.
-        let after_overflow = |time: Time, it: &Overflow| match it.froze_at <= heard_by(time) {
-            true => time.max(it.over_at.min(it.known_from + longest_wait)),
+        // A switch's death is a loss until the switch is back, or the router has left it.
+        let lost_in = |span: &Span| {
+            let is_death =
+                matches!(span.ends, End::Return(site) if site.is_switch()) && span.to != Time::NEVER;
+            let left_at = spans().filter(|it| it.ends != span.ends && it.from < span.to).map(began);
+            let left_at =
+                left_at.fold(span.from.max(span.worker_joined_at), Time::max) + self.router_leaves_within;
+            let ended = match (is_death, span.is_forgotten) {
+                (true, true) => left_at,
+                (true, false) => left_at.min(span.to + self.recovery),
+                _ if span.from < self.unreported_until => heard_by(span.to).min(now),
+                _ => return None,
+            };
+            Some(Loss { began: self.unheard_since(span.from), ended })
+        };
+        let mut losses = Vec::from_iter(self.spans.iter().filter_map(lost_in).chain(self.losses.all(now)));
+        losses.sort_by_key(|it| it.began);
+        let after_loss = |time: Time, it: Loss| match it.began <= heard_by(time) + self.recovery {
+            true => time.max(it.ended + timeout * 6 / 5 + self.recovery / 4),
             false => time,
         };
-        let time = self.overflows.iter().fold(time, after_overflow);
-        // A switch that was dead for a whole timeout has lost packets just as one whose socket overflowed.
-        let deaths = self.spans.iter().filter(|it| matches!(it.ends, End::Return(site) if site.is_switch()));
-        let losses = deaths.filter(|it| it.to != Time::NEVER && !it.is_forgotten).filter_map(|span| {
-            let (froze_at, known_by) = (self.unheard_since(span.from), heard_by(span.to).min(now));
-            let timeout =
-                self.timeouts.range(..=(known_by - froze_at + self.recovery / 4) * 6 / 5).next_back()?;
-            let known_from = froze_at.max(span.worker_joined_at);
-            Some(Overflow { froze_at, known_from, over_at: known_by + *timeout * 6 / 5 })
-        });
-        let time = losses.fold(time, |time, it| after_overflow(time, &it));
+        let time = losses.into_iter().fold(time, after_loss);
         heard_by(time).min(time.max(waits_from + longest_wait))
     }
 }

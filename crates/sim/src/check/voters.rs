@@ -1,6 +1,7 @@
 //! What the voters must come to, and what a switch that was asked to exit owes its packets.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use ferry_protocol::ClusterState;
 use ferry_wire::log::Record;
@@ -9,37 +10,26 @@ use ferry_wire::{NodeId, SwitchId, Time};
 use super::{Checker, Promise, by_any_clock};
 use crate::Branch;
 use crate::fault::{Fault, Harm};
-use crate::world::DRAIN;
 use crate::world::node::Node;
 
-/// A switch's traffic since it had SIGTERM.
+/// A switch that has had SIGTERM.
 #[derive(Clone, Copy)]
 pub struct Draining {
     since: Time,
-    last_packet: Time,
-    was_quiet: bool,
+    lasts: Duration,
 }
 
 impl Draining {
-    /// Notes that the switch reads a packet, and says whether it may turn it away.
-    pub fn may_refuse(&mut self, now: Time) -> bool {
-        self.was_quiet |= self.is_quiet(now);
-        self.last_packet = now;
-        self.may_have_closed(now)
-    }
-
-    fn may_have_closed(&self, now: Time) -> bool {
-        self.was_quiet || self.is_quiet(now) || now - self.since >= by_any_clock(DRAIN.timeout)
-    }
-
-    fn is_quiet(&self, now: Time) -> bool {
-        now - self.last_packet >= by_any_clock(DRAIN.quiet)
+    /// Whether it may turn a packet away.
+    pub fn may_have_closed(&self, now: Time) -> bool {
+        now - self.since >= by_any_clock(self.lasts)
     }
 }
 
 impl Checker {
-    pub fn switch_terminated(&mut self, now: Time, id: SwitchId) {
-        self.packets.draining(id).get_or_insert(Draining { since: now, last_packet: now, was_quiet: false });
+    pub fn switch_terminated(&mut self, now: Time, id: SwitchId, lasts: Duration) {
+        self.packets.draining(id).get_or_insert(Draining { since: now, lasts });
+        self.stops_early(now, lasts);
     }
 
     /// Whether it would be excused for turning a packet away. Until then a switch that has had SIGTERM works as ever.
@@ -50,7 +40,10 @@ impl Checker {
     /// A switch's process ends of its own accord. That excuses nothing, unless its time had run out.
     pub fn switch_exits(&mut self, now: Time, id: SwitchId, nodes: &[Node]) {
         let node = nodes.iter().find(|node| node.id == NodeId::Switch(id)).expect("it is of the tier");
-        let timeout = by_any_clock(DRAIN.timeout + self.setup.config.timing.lease * 5);
+        let drains_for = self.packets.draining(id).map_or(Duration::ZERO, |it| it.lasts);
+        // A worker that has missed its last words counts the router's hold time from about now.
+        self.stops_early(now, drains_for);
+        let timeout = by_any_clock(drains_for + self.setup.config.timing.lease * 5);
         if self.packets.draining(id).is_some_and(|draining| now - draining.since >= timeout) {
             self.branches.reach(Branch::SwitchGaveUp);
             if !self.troubles.on_data_path {

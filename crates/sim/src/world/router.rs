@@ -1,6 +1,6 @@
 //! A router that checks the switches' health, and leaves one that fails within `timing.router_hold_time`.
 //!
-//! Only the seeds of [`Wider::SilentSwitches`] have it. In the others the hosts go on sending to a switch that has failed,
+//! Only the seeds of [`Wider::SilentSwitches`] and of [outages](crate::outages) have it. In the others the hosts go on sending to a switch that has failed,
 //! so that every fault meets traffic, and no fault outlasts the hold time.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,6 +11,7 @@ use super::World;
 use super::streams::Stream;
 use crate::Wider;
 use crate::traffic::Sent;
+use crate::transcript::Detail;
 
 #[derive(Default)]
 pub struct Router {
@@ -18,10 +19,18 @@ pub struct Router {
     ready: BTreeSet<SwitchId>,
     /// Since when each has failed its health check, and when the router leaves it.
     failing: BTreeMap<SwitchId, (Time, Time)>,
+    /// No router has had a route to any other.
+    ever_ready: BTreeSet<SwitchId>,
+    /// When each began its life, and when each switch last got a packet while the log listed it.
+    pub(super) started_at: BTreeMap<SwitchId, Time>,
+    listed_at: BTreeMap<SwitchId, Time>,
+    /// When each last got a packet while it was ready.
+    used_at: BTreeMap<SwitchId, Time>,
 }
 
 impl Router {
     pub fn note_readiness(&mut self, id: SwitchId, is_ready: bool) {
+        self.ever_ready.extend(is_ready.then_some(id));
         _ = if is_ready { self.ready.insert(id) } else { self.ready.remove(&id) };
     }
 }
@@ -32,8 +41,14 @@ impl World {
         node.process.is_some() && !node.frozen && self.router.ready.contains(&id)
     }
 
+    fn has_router(&self) -> bool {
+        self.setup.has(Wider::SilentSwitches) || self.setup.outages
+    }
+
     pub(super) fn check_health(&mut self) {
-        if !self.setup.has(Wider::SilentSwitches) {
+        let has_ready_switch = self.router.ready.iter().any(|&id| self.is_ready(id));
+        self.checker.follow_router(self.now, has_ready_switch);
+        if !self.has_router() {
             return;
         }
         let hold_time = self.setup.config.timing.router_hold_time;
@@ -51,7 +66,40 @@ impl World {
     }
 
     /// Sends a packet elsewhere if the router has left its switch. With no switch left, it is dropped.
-    pub(super) fn route(&self, sent: Sent) -> Option<Sent> {
+    pub(super) fn route(&mut self, sent: Sent) -> Option<Sent> {
+        let routed = self.next_switch(sent);
+        if let Some(Sent { switch, .. }) = routed.filter(|it| self.is_ready(it.switch)) {
+            self.router.used_at.insert(switch, self.now);
+            self.checker.routed(self.now);
+        }
+        let hold_time = self.setup.config.timing.router_hold_time * 9 / 10;
+        let keeps_to_hold_time = self.has_router()
+            && routed.is_none_or(|it| self.router.ever_ready.contains(&it.switch))
+            || self.router.used_at.get(&sent.switch).is_some_and(|&at| self.now - at < hold_time);
+        if keeps_to_hold_time && routed.is_none_or(|it| self.is_remembered(it.switch)) {
+            self.say(
+                Detail::Packets,
+                format_args!("a host sends {sent:?}, by way of {:?}", routed.map(|it| it.switch)),
+            );
+            self.checker.sent(self.now, &sent);
+        }
+        routed
+    }
+
+    /// Only the other switches remember one that was forgotten: see journal/bugs/forgotten-by-all.md.
+    fn is_remembered(&mut self, id: SwitchId) -> bool {
+        if self.checker.lists(id) {
+            self.router.listed_at.insert(id, self.now);
+            return true;
+        }
+        let listed_at = self.router.listed_at.get(&id).copied().unwrap_or(Time::ZERO);
+        self.router
+            .started_at
+            .iter()
+            .any(|(&other, &at)| at < listed_at && other != id && self.is_ready(other))
+    }
+
+    fn next_switch(&self, sent: Sent) -> Option<Sent> {
         let is_routed =
             |id: &SwitchId| self.router.failing.get(id).is_none_or(|&(_, leaves_at)| self.now < leaves_at);
         if is_routed(&sent.switch) {

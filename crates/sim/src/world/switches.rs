@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use ferry_protocol::Drain;
 use ferry_wire::{NodeId, SwitchId, Time};
 
 use super::node::Role;
@@ -10,7 +9,10 @@ use super::{Happening, World};
 use crate::ms;
 use crate::transcript::Detail;
 
-pub const DRAIN: Drain = Drain { quiet: ms(200), timeout: ms(2000) };
+/// The longest drain timeout that an operator sets, however slow the router is.
+pub const DRAIN_TIMEOUT: Duration = ms(2000);
+/// Otherwise it is so much longer than the router takes.
+const DRAIN_MARGIN: Duration = ms(200);
 
 /// What becomes of a switch that has had SIGTERM.
 #[derive(Clone, Copy, Debug)]
@@ -32,15 +34,25 @@ impl World {
 
     /// Does nothing to a switch that is down.
     pub fn terminate_switch(&mut self, id: SwitchId, stop: Stop) {
-        self.say(Detail::Causes, format_args!("SIGTERM to switch {id}: {stop:?}"));
+        self.terminate_switch_within(
+            id,
+            stop,
+            Some(DRAIN_TIMEOUT.min(stop.routed_around_after + DRAIN_MARGIN)),
+        );
+    }
+
+    /// The same with this drain timeout, or with the default.
+    pub fn terminate_switch_within(&mut self, id: SwitchId, stop: Stop, timeout: Option<Duration>) {
+        self.say(Detail::Causes, format_args!("SIGTERM to switch {id}: {stop:?}, {timeout:?}"));
         let at = self.position(NodeId::Switch(id));
         if let Some(process) = &mut self.nodes[at].process
             && let Role::Switch(switch) = &mut process.role
         {
             let reading = process.clock.read(self.now);
-            switch.leave(reading, DRAIN);
-            let exits_by = process.clock.when(reading + DRAIN.timeout + self.setup.config.timing.lease * 5);
-            self.checker.switch_terminated(self.now, id);
+            switch.leave(reading, timeout);
+            let drains_for = timeout.unwrap_or(self.setup.config.timing.router_leaves_within());
+            let exits_by = process.clock.when(reading + drains_for + self.setup.config.timing.lease * 5);
+            self.checker.switch_terminated(self.now, id, drains_for);
             self.stopping_switches.entry(id).or_insert((stop, exits_by));
             self.schedule(self.now + stop.routed_around_after, Happening::RouteAround(id));
         }

@@ -494,7 +494,7 @@ fn and_those_that_move_to_an_instance_which_has_started_since_the_switch_died() 
         script.now(&[B, C], Harm::Crash, ms(10)).wait(ms(700));
         let heir = script
             .begin(Goal::Drain(InstanceId(0)))
-            .wait(ms(if is_back { 2500 } else { 4000 }))
+            .wait(ms(if is_back { 1200 } else { 2700 }))
             .servers(SLOT.0)[0];
         assert_ne!(heir, A);
         assert_eq!(script.counter(heir, "flows"), 5, "flows ended while their packets were lost");

@@ -151,8 +151,8 @@ fn the_checker_accepts_what_comes_out_after_a_death_beside_a_frozen_switch() {
 }
 
 #[test]
-fn a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_the_router_has_left_that_or_it_is_forgotten()
- {
+fn a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_the_router_has_left_that_forgotten_or_not()
+{
     let opens = |script: &mut Script, tcp| {
         let flow = script.world.traffic.open(SlotId(0), true, tcp);
         script.wait(ms(100)).world.traffic.is_answered(flow)
@@ -165,7 +165,7 @@ fn a_successor_beside_a_dead_switch_takes_tcp_at_once_and_udp_when_the_router_ha
         if is_forgotten {
             script.world.request(script.world.leader(), Request::Forget { switch: SwitchId(0), key: None });
         }
-        assert!(opens(script.wait(s(if is_forgotten { 1 } else { 4 })), false));
+        assert!(!opens(script.wait(s(1)), false) && opens(script.wait(s(3)), false));
     }
 }
 

@@ -52,10 +52,12 @@ fn a_stream_that_began_behind_a_dead_switch_keeps_its_client_from_being_remapped
 #[should_panic(expected = "the quarantine is over")]
 fn a_quarantine_ends_though_a_switch_is_leaving_and_the_witnesses_disks_stall() {
     let mut script = Script::silent(Setup::plain(1), 0);
-    script.wait(s(1)).now(&[A], Harm::Crash, FOR_GOOD);
+    let stop = Stop { routed_around_after: ms(10), restart_after: None };
+    script.wait(s(1)).world.terminate_switch_within(SwitchId(0), stop, None);
+    // It resigns just after the successor has begun.
+    script.wait(ms(30_300)).now(&[A], Harm::Crash, FOR_GOOD);
     while script.wait(ms(10)).servers(0).iter().all(|&it| it == A) {}
     (0..3).for_each(|id| script.world.stall_switch_disk(SwitchId(id), s(10)));
-    script.world.terminate_switch(SwitchId(0), Stop { routed_around_after: ms(10), restart_after: None });
     script.wait(s(6)).world.traffic.switches = vec![SwitchId(1)];
     script.world.traffic.open(SlotId(0), true, false);
     script.wait(ms(100)).end();

@@ -36,7 +36,9 @@ impl Scene {
 
 #[test]
 fn a_switch_leaves_with_nothing_in_its_store_and_any_other_may_come() {
-    let mut scene = Scene::new("switches = 2\n[local]\ninstances = 1\nspares = 0\ncoordinators = 1");
+    let mut scene = Scene::new(
+        "switches = 2\ntiming.router_hold_time = \"1s\"\n[local]\ninstances = 1\nspares = 0\ncoordinators = 1",
+    );
     let readiness = format!("http://{}/readyz", scene.layout.metrics(Process::Switch(SwitchId(0))));
     let public = scene.hosts.open(tenant(1));
 

@@ -26,8 +26,8 @@ use super::reading::drain;
 use crate::counters::Tally;
 use crate::sys::{self, Buffer, Inbox, TunnelEndpoint, Udp, UdpCounts};
 
-/// A switch that has not read the edge for this long has stood still, and asks the kernel whether it missed anything.
-const STOOD_STILL: Duration = Duration::from_millis(500);
+/// How often a switch asks the kernel whether it has missed anything. After a stall that is at once.
+const DROPS_CHECK: Duration = Duration::from_millis(100);
 
 pub(super) struct Edge {
     /// That of a [`TunnelEndpoint`], so each buffer is one datagram.
@@ -35,15 +35,15 @@ pub(super) struct Edge {
     xdp: Option<XdpEdge>,
     arrivals: Arrivals,
     tally: Tally,
-    read_at: Time,
-    /// The kernel's count of drops after the switch last stood still.
+    checked_at: Time,
+    /// The kernel's count of drops then.
     known_drops: u64,
 }
 
 impl Edge {
     pub fn new(endpoint: TunnelEndpoint) -> Self {
         let (socket, (arrivals, tally)) = (endpoint.into_socket(), Default::default());
-        Self { socket, xdp: None, arrivals, tally, read_at: sys::now(), known_drops: 0 }
+        Self { socket, xdp: None, arrivals, tally, checked_at: sys::now(), known_drops: 0 }
     }
 
     pub fn use_xdp(&mut self, choice: &XdpChoice) -> anyhow::Result<()> {
@@ -54,7 +54,8 @@ impl Edge {
         let found = self.read(machine, inbox, until);
         let now = sys::now();
         self.xdp.iter_mut().for_each(|xdp| xdp.yield_to_filters(now));
-        if now - std::mem::replace(&mut self.read_at, now) > STOOD_STILL {
+        if now - self.checked_at > DROPS_CHECK {
+            self.checked_at = now;
             let drops = self.counts().drops;
             if std::mem::replace(&mut self.known_drops, drops) != drops {
                 machine.handle_edge_overflow(now);

@@ -9,7 +9,7 @@ use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::voters::Vote;
 use ferry_wire::{Owner, Time, WorkerId};
 
-use crate::age::overflow::Overflow;
+use super::drops::Drops;
 use crate::readiness::gossip::LatelyReady;
 
 #[derive(Default)]
@@ -26,7 +26,13 @@ pub struct Renewals {
     /// Where each worker that has no link last asked from. It may have joined since this switch heard a leader.
     pub unlisted: BTreeMap<WorkerId, SocketAddr>,
     pub(super) gossip: LatelyReady,
-    pub overflow: Overflow,
+    pub drops: Drops,
+    /// Once it is leaving, when the router must have left it.
+    pub routed_until: Option<Time>,
+    /// See [`Continuity`](ferry_wire::datagram::Continuity).
+    pub forgot: Option<(Version, Time)>,
+    /// Whether the active format has room for those three.
+    pub(super) tells_of_drops: bool,
     /// Until then it revives no lease that has lapsed.
     pub revives_from: Time,
     /// Since its last report it has declined to revive a lease, while it had heard no leader.

@@ -156,12 +156,13 @@ fn a_flood_through_distant_switches_keeps_its_worker_busy() {
     tier.requests();
 }
 
-/// Every packet of the flood is overtaken, and the watermark must go on all the same.
+/// Every packet of the flood is overtaken, and the watermark must go on all the same. Shedding keeps open flows, but
+/// no handshake.
 #[test]
-fn idle_flows_end_during_a_flood() {
-    let mut tier = Flooded::new(Flood::Udp(Some(200)));
+fn idle_handshakes_end_during_a_flood() {
+    let mut tier = Flooded::new(Flood::Syns(Some(200)));
     tier.sources.truncate(100);
-    let timeout = tier.script.world.setup.config.timeouts.udp;
+    let timeout = tier.script.world.setup.config.timeouts.tcp_transitory;
     let flows = tier.run(timeout + s(2)).script.count(A, "flows", None) as usize;
     assert!(flows <= 100 + tier.requests.len(), "{flows} flows, and {} requests", tier.requests.len());
 }

@@ -1,0 +1,109 @@
+//! What a slot keeps past its timeout because the tier [may have lost](crate::losses) the packets that would have renewed it.
+
+use std::time::Duration;
+
+use ferry_wire::packet::Protocol;
+
+use super::Slot;
+use super::backends::RETRANSMISSIONS_LAST;
+use crate::clock::Deadline;
+use crate::context::before;
+use crate::key::Kind;
+use crate::losses::{Losses, TCP_RETRANSMITS_WITHIN};
+use crate::record::Record;
+use crate::timeouts::{Class, Waits};
+use crate::{Context, SilentSwitches};
+
+/// How soon the flow sends again if it is live and has lost a packet. None for a connection that is opening or has ended.
+fn sends_within(record: &Record, waits: &Waits) -> Option<Duration> {
+    let protocol = record.flow.kind.protocol();
+    let lifetime = Duration::from_nanos(record.lifetime_ns(protocol, waits));
+    match protocol {
+        // Its client is trying now, and a draining backend has no longer than this.
+        Protocol::Tcp if record.flow.kind == Kind::BalancedTcp && record.tcp.retransmits_in_vain() => {
+            record.tcp.may_go_on().then_some(RETRANSMISSIONS_LAST)
+        }
+        Protocol::Tcp => record.tcp.may_go_on().then_some(lifetime.min(TCP_RETRANSMITS_WITHIN)),
+        Protocol::Udp | Protocol::Icmp => Some(lifetime),
+    }
+}
+
+/// One of the lags of [`Losses`].
+type LagOf = fn(&Losses, ferry_wire::Time, Duration, Duration) -> Duration;
+
+impl Context {
+    /// Whether the flow is over, in a slot whose clock reads `now_ns`.
+    #[inline]
+    pub(super) fn has_ended(&self, record: &Record, now_ns: u64) -> bool {
+        record.is_due(self.due(now_ns)) && (self.losses.is_empty() || !self.may_be_live(now_ns)(record))
+    }
+
+    /// None unless flows may be kept that could give way. Losses alone are like a switch that the router left long ago.
+    pub(super) fn reason_to_keep(&self) -> Option<SilentSwitches> {
+        let for_losses = SilentSwitches { lag_of_others: self.lag, unrouted_for: Duration::MAX };
+        self.silent_switches.or((!self.losses.is_empty()).then_some(for_losses))
+    }
+
+    /// Tells whether a flow that is due may only seem so because of a loss.
+    pub(super) fn may_be_live(&self, now_ns: u64) -> impl Fn(&Record) -> bool + use<> {
+        self.is_held(Losses::lag_of_idle, now_ns, self.lag)
+    }
+
+    /// The same for the flows that do not give way to new ones, once the watermark has this `lag`.
+    pub(super) fn must_stay(&self, now_ns: u64, lag: Duration) -> impl Fn(&Record) -> bool + use<> {
+        self.is_held(Losses::lag_of_giving_way, now_ns, lag)
+    }
+
+    fn is_held(&self, lag_of: LagOf, now_ns: u64, lag: Duration) -> impl Fn(&Record) -> bool + use<> {
+        let (losses, now, waits) = (self.losses.clone(), self.now, self.policy.waits);
+        move |record| {
+            !losses.is_empty()
+                && sends_within(record, &waits).is_some_and(|timeout| {
+                    !record.deadline.has_passed(before(now_ns, lag_of(&losses, now, lag, timeout)))
+                })
+        }
+    }
+
+    /// A flow that is ending, as if a loss had been its server's latest packet. Its stream is guarded from then on.
+    pub(super) fn as_last_renewed(&self, record: &Record, now_ns: u64) -> Record {
+        let (waits, mut record) = (&self.policy.waits, *record);
+        if !self.losses.is_empty() && record.may_stream_until(waits).is_some() {
+            let lifetime_ns = record.lifetime_ns(Protocol::Udp, waits);
+            let age_ns = now_ns.saturating_sub(record.deadline.as_ns().saturating_sub(lifetime_ns));
+            let [age, lifetime] = [age_ns, lifetime_ns].map(Duration::from_nanos);
+            let renewed_ns = before(now_ns, self.losses.age_of_last_packet(self.now, age, lifetime));
+            let deadline = Deadline::after(renewed_ns, lifetime_ns);
+            record.deadline = std::cmp::max_by_key(record.deadline, deadline, |it| it.as_ns());
+        }
+        record
+    }
+}
+
+impl Slot {
+    /// The reading by which the quarantine and the notes of this class have run out, once the watermark has this `lag`.
+    pub(super) fn notes_due_ns(&self, class: Class, now_ns: u64, lag: Duration, cx: &Context) -> u64 {
+        if cx.losses.is_empty() || class == Class::Tcp {
+            return before(now_ns, lag);
+        }
+        let timeout = Duration::from_nanos(self.quarantine.timeout_ns(class, &cx.policy));
+        before(now_ns, cx.losses.lag_of_notes(cx.now, lag, timeout))
+    }
+
+    /// The same for every class.
+    pub(super) fn all_notes_due_ns(&self, now_ns: u64, lag: Duration, cx: &Context) -> u64 {
+        let due_ns = Class::CONNECTIONLESS.map(|class| self.notes_due_ns(class, now_ns, lag, cx));
+        due_ns.into_iter().fold(u64::MAX, u64::min)
+    }
+
+    /// Remembers how far a watermark of this `lag` has brought the slot. Its own is ahead of the worker's while other slots
+    /// are moving in, and the worker's falls back for a switch that it has yet to hear. This ends quarantines.
+    pub fn note_watermark(&mut self, lag: Duration, cx: &Context) {
+        let now_ns = self.clock.read_ns(cx.now);
+        self.answered_ns = self.answered_ns.max(self.all_notes_due_ns(now_ns, lag, cx));
+        for class in Class::CONNECTIONLESS.into_iter().filter(|_| !cx.losses.is_empty()) {
+            let due_ns = self.notes_due_ns(class, now_ns, lag, cx);
+            let settled_ns = &mut self.given_up.by_class_ns[class as usize];
+            *settled_ns = due_ns.max(*settled_ns);
+        }
+    }
+}

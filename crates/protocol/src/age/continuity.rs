@@ -1,0 +1,278 @@
+//! What a worker knows of whether the tier has lost packets. Idle time counts only while it knows that none was lost.
+//!
+//! That takes two kinds of evidence, which the switches give with each lease as a [`Continuity`]:
+//!
+//! - Each switch that the router may have used says that it was running, and dropped nothing for this worker.
+//! - Some switch says that it was ready, so that the router had a route.
+//!
+//! Any time for which either is missing becomes a [`Loss`], before the watermark can pass it. A move passes those on, since its
+//! destination may be newer. While a listed switch is only silent there is no loss yet, for the watermark itself waits.
+
+use std::time::Duration;
+
+use ferry_flows::Context;
+use ferry_flows::losses::{Loss, Losses, TCP_RETRANSMITS_WITHIN};
+use ferry_wire::config::Connectionless;
+use ferry_wire::datagram::{Continuity, Dropped};
+use ferry_wire::format::FORMAT_10;
+use ferry_wire::message::Holds;
+use ferry_wire::table::{RoutingTable, Version};
+use ferry_wire::{Epoch, Incarnation, SwitchId, Time};
+use litemap::LiteMap;
+
+use super::clocks::{AGE_ERROR, FASTEST, Sample};
+use crate::membership::Changed;
+use crate::timing::{Timing, before};
+
+/// A switch's renewal, as far as it bears on losses.
+#[derive(Clone, Copy)]
+pub struct Word {
+    pub life: Incarnation,
+    pub sample: Sample,
+    pub is_ready: bool,
+    /// None while format 9 is active.
+    pub continuity: Option<Continuity>,
+}
+
+impl Word {
+    /// The latest that it can have been here when the switch's clock had this reading.
+    fn latest(&self, reading: Time) -> Time {
+        let Sample { reading: clock, answered_at, .. } = self.sample;
+        before(answered_at + (reading - clock).mul_f64(FASTEST), (clock - reading).div_f64(FASTEST))
+    }
+
+    fn earliest(&self, reading: Time) -> Time {
+        before(self.sample.asked_at, (self.sample.reading - reading).mul_f64(FASTEST))
+    }
+
+    fn is_of_process_of(&self, earlier: &Self) -> bool {
+        let began = |word: &Self| word.continuity.map(|it| it.joined_at);
+        self.life == earlier.life && began(self).zip(began(earlier)).is_none_or(|(own, its)| own == its)
+    }
+
+    /// A paused virtual machine does not know that the router may have left it meanwhile.
+    fn shows_pause_since(&self, earlier: &Self, timing: &Timing) -> bool {
+        let counted = (self.sample.reading - earlier.sample.reading).mul_f64(FASTEST);
+        counted + timing.lease_round() < self.sample.asked_at - earlier.sample.answered_at
+    }
+}
+
+/// What the watermark knew of a switch before its latest word, or as it was dropped from the roster.
+#[derive(Clone, Copy)]
+pub struct Before {
+    /// When it was last asked, and answered. If it never was, since when it is known to be silent.
+    pub asked_at: Time,
+    /// It had delivered all that came before this.
+    pub watermark: Time,
+    /// The router sends it nothing after this, unless it has been ready since.
+    pub routed_until: Time,
+}
+
+#[derive(Clone, Copy)]
+struct Heard {
+    word: Word,
+    /// The reading of its latest drop that has been noted.
+    noted_drop: Time,
+    /// Since when it had been ready, and since when the router is known to have used it.
+    ready_since: Time,
+    used_since: Time,
+}
+
+#[derive(Default)]
+pub struct Evidence {
+    losses: Losses,
+    heard: LiteMap<SwitchId, Heard>,
+    /// Every time that a flow may take to send again, shortest first.
+    timeouts: [Duration; 4],
+    /// The version of this worker's first table, and when that came.
+    began: Option<(Version, Time)>,
+    /// The switches that the table's latest changes show to have left in good order.
+    have_left: Vec<SwitchId>,
+    /// No slot has had an owner, so no flow can have lost a packet.
+    awaits_first_owners: bool,
+    /// The router's routes are accounted for up to this time.
+    routed_until: Option<Time>,
+    has_seen_a_route: bool,
+    /// It had no route then, and may be slow to take one up again.
+    awaits_router: bool,
+}
+
+impl Evidence {
+    pub fn follow(&mut self, now: Time, table: &RoutingTable, changed: &Changed) {
+        if self.awaits_first_owners {
+            self.losses.forget_the_past(now);
+            // The margin is for the doubt about when a switch became ready.
+            self.routed_until = Some(now + Timing::new(table).report());
+        }
+        self.awaits_first_owners = table.slots.iter().all(|it| it.epoch == Epoch(0));
+        self.have_left.clone_from(&changed.left_switches);
+        self.losses.router_leaves_within = table.config.timing.router_leaves_within();
+        self.began.get_or_insert((table.version, now));
+        let Connectionless { dns_ntp, icmp, udp } = table.config.timeouts.connectionless();
+        let tcp = table.config.timeouts.tcp_established.min(TCP_RETRANSMITS_WITHIN);
+        let longest = [table.longest.dns_ntp, table.longest.icmp, table.longest.udp];
+        self.timeouts = [dns_ntp, icmp, udp, longest.into_iter().fold(tcp, Duration::max)];
+        self.timeouts.sort();
+    }
+
+    /// Must go with each new reading of the watermark.
+    #[inline]
+    pub fn show(&self, cx: &mut Context) {
+        if cx.losses != self.losses {
+            cx.losses.clone_from(&self.losses);
+        }
+    }
+
+    fn note(&mut self, began: Time, ended: Time) {
+        if began < ended {
+            self.losses.note(Loss { began, ended }, self.timeouts[0]);
+        }
+    }
+
+    fn note_short(&mut self, began: Time, ended: Time) {
+        if began < ended {
+            self.losses.note_short(Loss { began, ended }, self.timeouts[0]);
+        }
+    }
+
+    /// `is_settled` unless packets on other workers' links may be for slots that are this worker's.
+    pub fn handle_word(
+        &mut self,
+        from: SwitchId,
+        word: Word,
+        last: Before,
+        is_settled: bool,
+        timing: &Timing,
+    ) {
+        let Sample { asked_at, answered_at: now, .. } = word.sample;
+        let earlier = self.heard.get(&from).copied();
+        if earlier.is_some_and(|it| (word.life, asked_at) < (it.word.life, it.word.sample.asked_at)) {
+            return;
+        }
+        let same = earlier.filter(|it| word.is_of_process_of(&it.word));
+        let routed_until = self.routed_until(from).unwrap_or(Time::NEVER).min(last.routed_until);
+        // A switch that has just been listed, and answers at once, is new to the router too.
+        if same.is_none() && (earlier.is_some() || asked_at - last.asked_at > timing.silence()) {
+            let joined_at = word.continuity.map_or(now, |it| word.latest(it.joined_at));
+            self.note(last.watermark, joined_at.min(routed_until));
+        }
+        let mut heard = Heard { word, noted_drop: Time::ZERO, ready_since: asked_at, used_since: asked_at };
+        heard.noted_drop = same.map_or(Time::ZERO, |it| it.noted_drop);
+        let has_paused = same.is_some_and(|it| word.shows_pause_since(&it.word, timing));
+        if let Some(continuity) = word.continuity {
+            let Dropped { since, at } = if is_settled { continuity.own } else { continuity.any };
+            // A drop from just before a move's offer may have been news to its source too.
+            if at > heard.noted_drop && word.latest(at) + AGE_ERROR > last.watermark {
+                heard.noted_drop = at;
+                let began = word.earliest(since).min(last.watermark);
+                let has_returned = word.earliest(since) > routed_until;
+                self.note(began, word.latest(at).min(if has_returned { now } else { routed_until }));
+            }
+            // This worker started after that switch was forgotten, or too shortly before to find it silent.
+            let is_news =
+                same.is_none_or(|it| it.word.continuity.is_none_or(|it| it.forgot != continuity.forgot));
+            if let (true, Some((forgot_in, at)), Some((first, began))) =
+                (is_news, continuity.forgot, self.began)
+                && (forgot_in <= first || word.earliest(at) - began <= timing.silence())
+            {
+                self.note_short(began, word.latest(at) + timing.router_leaves_within);
+            }
+            if !has_paused {
+                heard.ready_since = word.latest(continuity.ready_since);
+                heard.used_since = continuity.used_since.map_or(Time::NEVER, |it| word.latest(it));
+            }
+        } else if let Some(same) = same {
+            // All that it can show is that its answers have been regular, and its packets prompt.
+            if now - last.watermark > timing.lease {
+                self.note(last.watermark, now.min(routed_until));
+            } else if same.word.is_ready {
+                (heard.ready_since, heard.used_since) = (same.ready_since, same.used_since);
+            }
+        }
+        self.heard.insert(from, heard);
+    }
+
+    pub fn life_heard(&self, switch: SwitchId) -> Option<Incarnation> {
+        self.heard.get(&switch).map(|it| it.word.life)
+    }
+
+    /// When the router must have left a switch that has said that it is leaving.
+    fn routed_until(&self, switch: SwitchId) -> Option<Time> {
+        let Heard { word, .. } = self.heard.get(&switch)?;
+        Some(word.latest(word.continuity?.routed_until?))
+    }
+
+    /// A switch has left or been forgotten. However it ended, the router may go on using it for its hold time.
+    /// Only one that left in good order, and could not tell this worker for how long it served, is taken to have served that long.
+    pub fn note_unlisted(&mut self, now: Time, switch: SwitchId, last: Before, timing: &Timing) {
+        let routed_until = self.routed_until(switch).unwrap_or(Time::NEVER).min(last.routed_until);
+        let word = self.heard.remove(&switch).map(|it| it.word);
+        let may_be_routed = match word {
+            Some(word) => word.continuity.is_some() || now - last.asked_at > timing.silence(),
+            None => !self.have_left.contains(&switch) && now - last.asked_at > timing.silence(),
+        };
+        if may_be_routed {
+            self.note_short(last.watermark, routed_until);
+        }
+    }
+
+    /// Every switch that the router may still use has answered since `all_asked_at`, and those have this `lag`.
+    pub fn review(&mut self, now: Time, all_asked_at: Time, lag: Duration) {
+        self.losses.forget(now, lag, self.timeouts[3]);
+        let mut until = self.routed_until.unwrap_or(now);
+        loop {
+            let since = |it: &Heard| if self.awaits_router { it.used_since } else { it.ready_since };
+            let later = self.heard.values().filter(|it| it.word.is_ready && it.word.sample.asked_at > until);
+            let goes_on = later.clone().filter(|it| since(it) <= until);
+            let (furthest, resumes) = (
+                goes_on.map(|it| it.word.sample.asked_at).max(),
+                later.map(since).min().unwrap_or(Time::NEVER),
+            );
+            if let Some(furthest) = furthest {
+                (until, self.has_seen_a_route, self.awaits_router) = (furthest, true, false);
+            } else if all_asked_at <= until {
+                break;
+            } else if self.has_seen_a_route && !self.awaits_router {
+                self.awaits_router = true;
+            } else {
+                self.note(until, resumes.min(now));
+                if resumes >= now {
+                    break;
+                }
+                until = resumes;
+            }
+        }
+        self.routed_until = Some(until);
+    }
+
+    /// For a move's offer. It adds the time that has yet to be accounted for: that of the router, and since these switches'
+    /// lives ended.
+    pub fn holds(&self, now: Time, ended_lives: impl Iterator<Item = Before>, table: &RoutingTable) -> Holds {
+        let mut losses = self.losses.clone();
+        let unaccounted_since = self.routed_until.filter(|&at| now - at > table.config.timing.lease);
+        // The destination can ask the switches about that time, if they can say.
+        let unaccounted = unaccounted_since.filter(|_| table.format >= FORMAT_10).map(|at| now - at);
+        let unrouted = unaccounted_since.filter(|_| unaccounted.is_none()).map(|at| (at, now));
+        for (began, ended) in ended_lives.map(|it| (it.watermark, it.routed_until.min(now))).chain(unrouted) {
+            losses.note(Loss { began, ended }, self.timeouts[0]);
+        }
+        let [firm, lenient] = [losses.long, losses.all].map(|it| it.hold(now, self.timeouts[3]));
+        Holds { firm, lenient, unaccounted }
+    }
+
+    /// Takes in the same from the source of a move. A hold lasts beyond its loss for the longest timeout that fits in it.
+    pub fn note_holds_elsewhere(&mut self, now: Time, holds: &Holds) {
+        // It has accounted for the time since its own start already.
+        if let (Some(span), Some((_, began))) = (holds.unaccounted, self.began)
+            && before(now, span) < began
+        {
+            self.routed_until = self.routed_until.min(Some(before(now, span)));
+        }
+        for (hold, is_long) in [(holds.firm, true), (holds.lenient, false)] {
+            if let Some(hold @ (began_ago, lasts)) = hold {
+                let fits = self.timeouts.into_iter().rfind(|&it| it <= began_ago.saturating_add(lasts));
+                self.losses.note_hold(now, hold, fits.unwrap_or_default(), is_long);
+            }
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! Time in which the tier may have lost a flow's packets is not idle time.
+
+use std::time::Duration;
+
+use ferry_sim::fault::{Ailment, Harm};
+use ferry_sim::traffic::{CLIENT, Class};
+use ferry_sim::{Detail, Dice, Setup, Stop, World, ms, operator};
+use ferry_wire::api::Goal;
+use ferry_wire::{InstanceId, SlotId, SwitchId};
+
+use crate::script::*;
+
+/// UDP times out after 2 s and DNS after 5 s. The router's hold time is the default, 30 s.
+fn quiet() -> Script {
+    let mut setup = Setup::plain(1);
+    setup.config.limits.switch_store = bytesize::ByteSize::kib(128);
+    let mut script = Script::silent(setup, 0);
+    script.wait(s(1));
+    script
+}
+
+fn open(script: &mut Script) -> usize {
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    assert!(script.wait(ms(10)).world.traffic.is_answered(flow));
+    flow
+}
+
+fn flows(script: &Script) -> u64 {
+    script.counter(script.servers(0)[0], "flows")
+}
+
+fn until_ready(script: &mut Script) -> &mut Script {
+    while !(0..3).all(|id| script.wait(ms(10)).world.is_ready(SwitchId(id))) {}
+    script
+}
+
+/// The fault has just ended. The flow's next packet comes almost a timeout later, and then no more.
+#[track_caller]
+fn is_kept_for_one_timeout(script: &mut Script, flow: usize) {
+    assert_eq!(flows(script.wait(ms(1700))), 1, "it ended while its packets were lost");
+    script.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+    assert_eq!(flows(script.wait(s(4))), 0);
+    script.end();
+}
+
+#[test]
+fn a_flow_outlasts_a_time_in_which_no_switch_is_ready() {
+    let script = &mut quiet();
+    let flow = open(script);
+    script.now(&SWITCHES, cut(&[COORDINATORS, [A, B, C]].concat()), s(15)).wait(s(15));
+    is_kept_for_one_timeout(until_ready(script), flow);
+}
+
+#[test]
+fn or_in_which_all_are_dead_or_frozen_for_longer_than_the_routers_hold_time() {
+    for harm in [Harm::Crash, Harm::Freeze] {
+        let script = &mut quiet();
+        let flow = open(script);
+        is_kept_for_one_timeout(until_ready(script.now(&SWITCHES, harm, s(50)).wait(s(50))), flow);
+    }
+}
+
+#[test]
+fn and_the_time_that_the_router_then_takes_to_use_them_again() {
+    let script = &mut quiet();
+    let flow = open(script);
+    // An answer to a ping would show that the router has a route.
+    script.world.afflict(0, Ailment::Mute, s(60));
+    until_ready(script.now(&SWITCHES, Harm::Crash, s(5)).wait(s(5)));
+    is_kept_for_one_timeout(script.wait(s(20)), flow);
+}
+
+#[test]
+fn and_a_switchs_death_that_is_shorter_than_its_timeout() {
+    let script = &mut quiet();
+    let flow = open(script);
+    script.wait(ms(500)).now(&SWITCHES[..1], Harm::Crash, ms(900)).wait(ms(850));
+    script.world.traffic.talk_through(flow, CLIENT, SwitchId(0));
+    is_kept_for_one_timeout(script.wait(ms(50)), flow);
+}
+
+/// The slot may move on as soon as the cut has healed.
+#[test]
+fn and_a_cut_in_which_the_store_is_full() {
+    for moves in [false, true] {
+        let script = &mut quiet();
+        let (flow, other) = (open(script), script.world.traffic.open(SlotId(0), true, true));
+        script.wait(ms(10)).now(&[A], cut(&SWITCHES), s(8));
+        for _ in 0..4000 {
+            script.world.traffic.talk_through(other, CLIENT, SwitchId(0));
+            script.wait(ms(1) / 8);
+        }
+        for _ in 0..5 {
+            script.wait(ms(1490)).world.traffic.talk_through(flow, CLIENT, SwitchId(0));
+        }
+        assert!(script.wait(ms(50)).counter(switch(0), "dropped_total") > 5);
+        if moves {
+            script.begin(Goal::Drain(InstanceId(0)));
+        }
+        assert_eq!(flows(script.wait(ms(1700))), 2, "it ended while its packets were lost");
+        assert_eq!((flows(script.wait(s(3))), script.servers(0) != [A]), (1, moves));
+    }
+}
+
+#[test]
+fn a_fault_that_loses_nothing_keeps_no_flow() {
+    let script = &mut quiet();
+    open(script);
+    assert_eq!(flows(script.now(&SWITCHES[..1], Harm::Freeze, s(8)).wait(s(9))), 0);
+}
+
+#[test]
+fn each_class_of_flow_is_kept_for_its_own_timeout() {
+    let script = &mut quiet();
+    open(script);
+    script.world.traffic.ask(SlotId(0), Class::Query);
+    until_ready(script.wait(ms(10)).now(&SWITCHES[..1], Harm::Crash, s(8)).wait(s(8)));
+    assert_eq!([1500, 2000, 3000].map(|wait| flows(script.wait(ms(wait)))), [2, 1, 0]);
+}
+
+fn stop(script: &mut Script, id: u16, timeout: Option<Duration>) {
+    let stop = Stop { routed_around_after: s(30), restart_after: Some(ms(100)) };
+    script.world.terminate_switch_within(SwitchId(id), stop, timeout);
+}
+
+#[test]
+fn an_idle_switch_that_has_had_sigterm_serves_for_the_routers_hold_time() {
+    let script = &mut quiet();
+    stop(script, 0, None);
+    script.wait(ms(29_900)).world.traffic.switches = vec![SwitchId(0)];
+    open(script);
+    script.skip(ms(1)).expect_of(&["exits"], s(5), &["switch 0 exits"]).end();
+}
+
+#[test]
+fn one_whose_drain_is_cut_short_has_flows_kept_until_then() {
+    let script = &mut quiet();
+    let flow = open(script);
+    script.world.terminate_switch(SwitchId(0), Stop { routed_around_after: ms(10), restart_after: None });
+    is_kept_for_one_timeout(script.wait(s(30)), flow);
+}
+
+#[test]
+fn flows_end_on_time_throughout_a_rolling_restart() {
+    let script = &mut quiet();
+    for id in [0, 1, 2, 0] {
+        stop(script, id, None);
+        for _ in 0..35 {
+            script.world.traffic.switches = vec![SwitchId((id + 1) % 3)];
+            open(script);
+            assert!(flows(script.wait(s(1))) <= 2, "idle flows are kept");
+        }
+        assert!(script.world.is_ready(SwitchId(id)));
+    }
+}
+
+/// The router sends the dead owner's flow to the dead switch for 18 s. The successor may start only after the `forget`.
+#[test]
+fn to_forget_a_switch_ends_no_quarantine_early() {
+    for is_successor_new in [false, true] {
+        let script = &mut quiet();
+        let flow = open(script);
+        script.now(&[SWITCHES[0], A], Harm::Crash, FOR_GOOD);
+        if is_successor_new {
+            script.now(&[B, C], Harm::Crash, s(8));
+        }
+        script.wait(s(3)).forget(0);
+        for _ in 0..15 {
+            script.wait(s(1)).world.traffic.talk_through(flow, CLIENT, SwitchId(0));
+        }
+        script.wait(s(1)).world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+        assert_eq!(flows(script.wait(ms(100))), 0, "it was remapped");
+        script.wait(s(21)).world.traffic.switches = vec![SwitchId(1)];
+        open(script);
+    }
+}
+
+// Known issue: journal/bugs/forgotten-by-all.md
+#[test]
+#[should_panic(expected = "it ended while its packets were lost")]
+fn a_forgotten_switch_is_allowed_for_though_every_other_node_has_restarted_since() {
+    let script = &mut quiet();
+    script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD).wait(s(3)).forget(0).wait(s(1));
+    script.now(&SWITCHES[1..], Harm::Crash, ms(10)).wait(s(1)).now(&[A, B, C], Harm::Crash, ms(10));
+    script.wait(s(10)).world.traffic.switches = vec![SwitchId(1)];
+    open(script);
+    assert_eq!(flows(script.wait(s(5))), 1, "it ended while its packets were lost");
+}
+
+/// There a switch cannot say that it has lost nothing.
+#[test]
+fn in_format_9_any_long_silence_counts_as_a_loss() {
+    let mut world = World::new(Setup::plain(1), Dice::new(0), Detail::Steps);
+    world.found_in_format(9);
+    operator::start(&mut world, 1).unwrap();
+    let script = &mut Script { world, stream: None };
+    let flow = open(script.wait(s(1)));
+    is_kept_for_one_timeout(script.now(&SWITCHES[..1], Harm::Freeze, s(8)).wait(s(8)), flow);
+}
