@@ -19,6 +19,9 @@ The key is the flow's inside network and, chosen without a branch, its VIP. So a
 | When the kernel takes it, by reading the datagram again | An outbound packet no longer shows its tenant, and it would take a second lookup of its flow. |
 | **When the kernel takes it, by a note of 16 bytes that goes with it** | The same one lookup, later. A bundle has a list of notes beside it. |
 
+Its cost was measured with `scenarios/throughput.toml`, cut down to one switch, 100,000 flows and 0.5 Mpps on four cores of a busy machine, in the optimized debug build. In three alternate runs of each, an instance took 608, 648 and 652 ns a packet before, and 660, 660 and 648 after.
+The medians differ by 2%, which is within the noise. That rules out a large cost only: at this rate most of a packet's time goes on waking up.
+
 ## How the totals last
 | option | why or why not |
 | --- | --- |
