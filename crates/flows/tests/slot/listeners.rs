@@ -46,6 +46,26 @@ fn a_successor_guards_a_paused_stream_for_as_long_as_its_owner_would_have() {
     }
 }
 
+/// The streams went on until then, into a dead switch.
+// Known issue: journal/bugs/guard-after-loss.md
+#[test]
+#[should_panic(expected = "streams reached other clients")]
+fn and_for_two_timeouts_after_a_loss_that_outlasts_its_quarantine() {
+    for is_heard_first in [false, true] {
+        let (mut table, mut owner) = found(VERSION, &config(16));
+        let (old, mut tier) = (open(&mut owner, 0, 30_000), fail_over(&mut table));
+        crate::losses::shed(&mut tier, TIMEOUT * 3 / 2);
+        tier.wait(TIMEOUT * 19 / 10);
+        tier.expire();
+        if is_heard_first {
+            assert_eq!(tier.delivers(SERVER, &old), 0);
+            tier.wait(TIMEOUT / 2);
+        }
+        assert!(open(&mut tier, 100_000, 30_000).len() > 7000);
+        assert_eq!(tier.delivers(SERVER, &old), 0, "streams reached other clients");
+    }
+}
+
 #[test]
 fn it_refuses_no_client_for_that_and_has_all_its_ports_afterwards() {
     let mut tier = successor(&one_vip());
