@@ -1,5 +1,5 @@
 +++
-status = "limit"
+status = "open"
 severity = "low"
 breaks = ["D100"]
 harm = "wrong answer"
@@ -13,11 +13,13 @@ remedy = "Leave the UDP checksum on, which is the default for sockets."
 
 Found by reading, and shown on real processes.
 
-## Why it is a limit
+## Cause
 
 In one run a host has a VXLAN device with no UDP checksum, as many container networks do, and leaves the inner checksum to a card that its virtual link lacks. In another an application on that host sends the same bytes as data.
 Linux tells them apart by a flag on the buffer, which neither a socket nor XDP is shown. The switch gets the same datagram from the same peer in both runs.
-It must finish the first, or [the overlay carries no TCP](nested-overlay.md). So it changes the second.
+It finishes the first, since otherwise [the overlay carries no TCP](nested-overlay.md). So it changes the second.
+
+It was first filed as a limit, and an independent check rejected that. A packet socket is shown the flag, and behind a real card the first run cannot happen. So finishing could be left to a setting for virtual links.
 
 A datagram that has its own checksum is never changed, since that shows which of the two its sender meant. Nor is one in an edge bundle.
 
