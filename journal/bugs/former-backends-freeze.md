@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D70"]
-harm = "ended flows"
-summary = "One change that takes backends from thousands of UDP VIPs freezes every node for seconds."
-when = "One change replaces or removes the backends of over 1,000 VIPs that take UDP."
-effect = "All packets wait for 2 to 30 s, and slow instances may be fenced."
-remedy = "Change a few hundred VIPs at a time."
-mechanism = "Balancing and health checks"
+status = "mended"
 +++
 
 # former-backends-freeze: one change of backends froze every node for seconds
@@ -20,6 +12,14 @@ In an independent test one `ferry config --set` gave new addresses to the 8 back
 
 The table keeps 2,048 entries for backends that have left a UDP VIP. Beyond that it counted all entries, merged the largest group, and began again. That is quadratic, and every coordinator and packet thread did it.
 
+## Fix
+
+It counts once, sorts the groups, and merges the largest in one pass. The result is the same as before, entry for entry, so old and new builds agree on the table's digest.
+
+## Cost
+
+None.
+
 ## Tests
 
-None is written yet.
+- `one_pass_gives_what_merging_the_largest_group_again_and_again_does` in `crates/wire/src/vip/former_backends/tests.rs`. It pins the result, and does not count the work

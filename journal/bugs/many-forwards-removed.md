@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D49"]
-harm = "refusal"
-summary = "Once 2,049 forwards have been removed, every failover refuses new UDP at every VIP for `port_hold_down`."
-when = "Over 2,048 UDP VIPs have ever lost backends, and an instance dies."
-effect = "New UDP flows to VIPs are refused in the dead instance's slots."
-remedy = "Give `protocol = 'tcp'` to VIPs that need no UDP."
-mechanism = "Balancing and health checks"
+status = "mended"
 +++
 
 # many-forwards-removed: once 2,049 forwards had been removed, every failover barred UDP at every VIP
@@ -20,6 +12,19 @@ In an independent test 2,100 forwards were removed, and later an instance died. 
 
 When the table's list of former backends could not be shortened, one flag took its place, and said that any backend may have served any VIP. Nothing cleared it.
 
+## Fix
+
+From format 10 the flag is never set. The entries of removed tenants go first. If that is not enough, the backends go into a Bloom filter, without their VIPs. A successor then doubts only those backends, and the few that the filter takes for them: one in 2,500 after 10,000 removals, and one in 40 after 32,768.
+
+To forget a backend once it has been quiet was weighed too. The leader knows that only of listed ports, and not of ordinary backends.
+
+The filter is never emptied, and [a flag that is already set stays](former-backends-overflowed.md).
+
+## Cost
+
+The filter adds up to 37 KB to the table, once it is in use.
+
 ## Tests
 
-None is written yet.
+- `thousands_of_removed_forwards_put_only_their_own_backends_in_doubt` in `crates/wire/src/vip/former_backends/tests.rs`
+- `a_removed_tenants_entries_make_room_first` in `crates/wire/src/vip/former_backends/tests.rs`

@@ -8,23 +8,29 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 
+use super::bloom_filter::BloomFilter;
 use super::{BackendState, ServicePort, VipProtocol};
 use crate::Config;
+use crate::format::{FORMAT_10, is_default};
 
 /// So that a snapshot stays inside one write to the log.
 const MOST_ENTRIES: usize = 2048;
 
 /// Each backend that has left a VIP which takes UDP, with that VIP's address.
 ///
-/// No entry is ever forgotten, since a flow may outlast any wait. To save room, many give way to one that covers them all.
+/// A flow may outlast any wait, so a backend is forgotten only with its tenant. To save room, many entries give way to one
+/// that covers them all. If that is not enough, their backends are remembered without their VIPs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct FormerBackends {
     entries: BTreeSet<(ServicePort, SocketAddr)>,
-    /// There were too many to cover, so any backend may have served any VIP.
+    /// There were too many to cover, so any backend may have served any VIP. Only format 9 sets it.
     has_overflowed: bool,
     /// The tier was restored, or took another's place. Nothing is known of that one's backends.
     pub follows_lost_log: bool,
+    /// The backends whose entries there was no room for. Since format 10.
+    #[serde(skip_serializing_if = "is_default")]
+    of_unknown_vips: BloomFilter,
 }
 
 /// Stands for every backend that has this one's tenant and port.
@@ -44,7 +50,7 @@ impl Config {
 }
 
 impl FormerBackends {
-    pub(crate) fn follow(&mut self, old: &Config, new: &Config) {
+    pub(crate) fn follow(&mut self, old: &Config, new: &Config, format: u8) {
         if self.has_overflowed || old.vips == new.vips {
             return;
         }
@@ -54,24 +60,56 @@ impl FormerBackends {
                 self.entries.insert((backend, vip));
             }
         }
-        while self.entries.len() > MOST_ENTRIES {
-            self.shorten();
+        if self.entries.len() <= MOST_ENTRIES {
+            return;
+        }
+        if format >= FORMAT_10 {
+            // No number is given to a tenant twice.
+            let tenants = new.tenant_names();
+            self.entries.retain(|(backend, _)| backend.0.is_none_or(|id| tenants.contains_key(&id)));
+        }
+        if self.merge() {
+            return;
+        }
+        if format < FORMAT_10 {
+            return (self.entries, self.has_overflowed) = (BTreeSet::new(), true);
+        }
+        // One that covers many would put its whole port in doubt, so those are the last to go.
+        let is_cover = |&(backend, _): &(ServicePort, SocketAddr)| backend == any_host(backend);
+        let keeps_covers = self.entries.iter().filter(|it| is_cover(it)).count() <= MOST_ENTRIES;
+        for (backend, _) in self.entries.extract_if(.., |it| !(keeps_covers && is_cover(it))) {
+            self.of_unknown_vips.insert(backend);
         }
     }
 
-    /// A VIP whose backends come and go has most of the entries, and as a rule they have one port.
-    fn shorten(&mut self) {
+    /// Replaces the largest groups by one entry each, if that makes the entries few enough. A VIP whose backends come and go
+    /// has most of them, and as a rule they have one port. Among equal groups the last goes first, in every build.
+    fn merge(&mut self) -> bool {
         let mut sizes = BTreeMap::<_, usize>::new();
-        self.entries
-            .iter()
-            .for_each(|&(backend, vip)| *sizes.entry((any_host(backend), vip)).or_default() += 1);
-        match sizes.into_iter().max_by_key(|&(_, size)| size) {
-            Some((cover, 2..)) => {
-                self.entries.retain(|&(backend, vip)| (any_host(backend), vip) != cover);
-                self.entries.insert(cover);
-            }
-            _ => (self.entries, self.has_overflowed) = (BTreeSet::new(), true),
+        for &(backend, vip) in &self.entries {
+            *sizes.entry((any_host(backend), vip)).or_default() += 1;
         }
+        if sizes.len() > MOST_ENTRIES {
+            return false;
+        }
+        let mut groups = Vec::from_iter(sizes.into_iter().map(|(cover, size)| (size, cover)));
+        groups.sort_unstable();
+        let (mut covers, mut left) = (BTreeSet::new(), self.entries.len());
+        while left > MOST_ENTRIES
+            && let Some((size, cover)) = groups.pop()
+        {
+            left -= size - 1;
+            covers.insert(cover);
+        }
+        self.entries.retain(|&(backend, vip)| !covers.contains(&(any_host(backend), vip)));
+        self.entries.append(&mut covers);
+        true
+    }
+
+    /// Whether it may have served VIPs that are not listed for it.
+    fn may_have_served_any(&self, backend: ServicePort) -> bool {
+        self.has_overflowed
+            || [backend, any_host(backend)].into_iter().any(|it| self.of_unknown_vips.may_have(it))
     }
 
     /// The same, with the backends that are listed now.
@@ -91,16 +129,20 @@ impl FormerBackends {
 
     /// Whether the backend has or may have served a VIP other than this one.
     pub fn has_other_vip(&self, backend: ServicePort, vip: SocketAddr) -> bool {
-        self.has_overflowed || self.vips_of(backend).any(|it| it != vip)
+        self.may_have_served_any(backend) || self.vips_of(backend).any(|it| it != vip)
     }
 
     /// Whether the backend has or may have served more than one VIP.
     pub fn is_shared(&self, backend: ServicePort) -> bool {
-        self.has_overflowed || self.vips_of(backend).next().is_some_and(|it| self.has_other_vip(backend, it))
+        self.may_have_served_any(backend)
+            || self.vips_of(backend).next().is_some_and(|it| self.has_other_vip(backend, it))
     }
 
     /// False only for a pair that parted before format 9.
     pub fn covers(&self, backend: ServicePort, vip: SocketAddr) -> bool {
-        self.has_overflowed || self.vips_of(backend).any(|it| it == vip)
+        self.may_have_served_any(backend) || self.vips_of(backend).any(|it| it == vip)
     }
 }
+
+#[cfg(test)]
+mod tests;

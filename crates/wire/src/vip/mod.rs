@@ -1,6 +1,7 @@
 //! The load balancer's part of the configuration: VIPs, their backends and their health checks.
 
 mod announce;
+mod bloom_filter;
 mod edit;
 mod former_backends;
 mod former_ports;
