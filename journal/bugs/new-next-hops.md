@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["N19"]
-harm = "lost packets"
-summary = "Thousands of new next hops stop a worker's packets for seconds."
-when = "A change adds thousands of next hops, or an instance starts in a tier that has them."
-effect = "Packets are shed, and `ferry status` calls a starting instance cut off."
-remedy = "Add a few hundred next hops at a time."
-mechanism = "Next hops"
+status = "mended"
 +++
 
 # new-next-hops: thousands of new next hops stopped a worker's packets
@@ -18,8 +10,16 @@ In an independent test a file added 8,000 tenants with a next hop each. Every wo
 
 ## Cause
 
-News of one next hop's MTU was applied by a pass over all next hops. And the leader took a worker that had not yet reported for one that no next hop had ever answered.
+News of one next hop's MTU was applied by a pass over all next hops.
+
+## Fix
+
+A worker keeps its next hops in the order of their MTUs, so news of one touches no other. A starting worker is still [called cut off](starting-called-cut-off.md) until it has pinged them all.
+
+## Cost
+
+None.
 
 ## Tests
 
-None is written yet.
+- `news_of_one_next_hops_mtu_touches_no_other_and_keeps_the_least_right` in `crates/protocol/src/next_hop/egress.rs`

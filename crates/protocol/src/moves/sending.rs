@@ -82,7 +82,7 @@ impl Sending {
             of: of.clone(),
             flows,
             roster: party.roster.clone(),
-            mtus: party.next_hops.found_mtus.clone(),
+            mtus: party.next_hops.found_mtus.clone().into_iter().collect(),
             unready: party.watermark.routing.unready(party.now, party.membership.table().config.timing.lease),
             holds: party.watermark.holds(party.now, party.membership.table()),
         };

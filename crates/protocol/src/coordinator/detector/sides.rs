@@ -113,6 +113,11 @@ mod tests {
     /// Next hop 0 leads outside, and 1 to 100 are tenants' hosts. The first worker serves. Takes the next hops
     /// that each worker finds silent in each second, and gives what the second has lost after ten.
     fn lost(silent: impl Fn(u32, u64) -> std::ops::Range<u16>) -> Option<Side> {
+        lost_by(1, silent)
+    }
+
+    /// The same for any worker. A third has yet to report.
+    fn lost_by(asked: u32, silent: impl Fn(u32, u64) -> std::ops::Range<u16>) -> Option<Side> {
         let via = |port| SocketAddr::from(([10, 0, 0, 1], port));
         let route = |port| Route {
             side: if port == 0 { Side::Outside } else { Side::Tenants },
@@ -138,7 +143,14 @@ mod tests {
             }
             sides.look(now, &[worker(0)], |_| true);
         }
-        sides.lost_by(now, worker(1))
+        sides.lost_by(now, worker(asked))
+    }
+
+    // Known issue: journal/bugs/starting-called-cut-off.md
+    #[test]
+    #[should_panic(expected = "is called cut off")]
+    fn a_worker_that_is_still_pinging_its_next_hops_for_the_first_time_has_lost_none() {
+        assert_eq!(lost_by(2, |_, _| 0..0), None, "a worker that has yet to report is called cut off");
     }
 
     #[test]
