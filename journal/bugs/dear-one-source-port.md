@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["N23"]
-harm = "security"
-summary = "A scan of thousands of VIPs from one source port can overload a worker."
-when = "The tier has thousands of VIPs, and an outside host sends to all of them from one port."
-effect = "Other tenants' packets are shed."
-remedy = "Filter that host at the router."
-mechanism = "Balancing and health checks"
+status = "mended"
 +++
 
 # dear-one-source-port: a scan from one source port made each of its packets read thousands of records
@@ -20,6 +12,16 @@ In an independent test an outside host scanned 4,000 forwards from one port, at 
 
 A balanced flow is indexed by its client's address and port alone, since both directions have those. So the scanner's 8,000 flows shared one chain of the index.
 
+## Fix
+
+A flow that would be the ninth with its hash is indexed under its two whole keys instead. A slot that has such flows looks there when the usual search fails. A search then reads about eight records at most.
+
+Two entries for every balanced flow would have been simpler, and would have cost each ordinary connection another cache miss as it opens and as it ends.
+
+## Cost
+
+A new balanced flow counts the matching tags in the bucket that it is about to be written to. The flows that overflow do not take the fast path, which is itself unchanged.
+
 ## Tests
 
-None is written yet.
+- `a_client_with_one_port_and_thousands_of_vips_makes_no_search_long` in `crates/flows/src/table/tests.rs`, which counts the candidates of each search

@@ -32,6 +32,11 @@ impl Hasher {
         self.mix(near_end | u64::from(tenant) << 48, far_end | u64::from(tenant >> 16) << 48)
     }
 
+    /// For the keys of a balanced flow whose client has many flows from one port.
+    pub fn whole_key(&self, Key { tuple, network, .. }: &Key) -> u64 {
+        self.mix(self.mix(bits(tuple.source), bits(tuple.destination)), network.0.into())
+    }
+
     /// The hash of every key that is addressed to this public port.
     pub fn public_port(&self, port: SocketAddrV4) -> u64 {
         self.mix(bits(port), 0)
