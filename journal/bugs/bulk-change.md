@@ -1,13 +1,12 @@
 +++
 status = "open"
-severity = "medium"
-breaks = ["N19"]
-harm = "refusal"
-summary = "A change to all tenants of a very large tier deposes each leader that is asked, and is not made."
-when = "One `ferry config --set` changes about 100,000 routes' worth of tenants."
-effect = "The command gives up with status 3 after several elections."
+severity = "low"
+breaks = ["N19", "D43"]
+harm = "delay"
+summary = "A change to all tenants of a very large tier can depose the leader a few times before it is made."
+when = "One `ferry config --set` changes about 100,000 routes' worth of tenants, and the coordinators' cores are slow or shared."
+effect = "The command takes some 20 s, with a few elections, and may give up with status 3. A failover that falls in that time takes a second or two longer."
 remedy = "Change a few thousand tenants at a time."
-mechanism = "Configuration"
 +++
 
 # bulk-change: a change to all tenants deposes the leader that is asked
@@ -26,6 +25,14 @@ The leader decides a change and writes it in one step, and its followers take ov
 | The history's entry | 0.47 s | It compared every tenant as JSON, and kept twelve lines. |
 | Harms | 0.18 s | It compared the routes of tenants whose prefixes had not changed. |
 
+## Fix
+
+Those three causes are gone. With every node on three cores the same change now lands, but it still took 18 s and three elections, in one run.
+
+What is left is in proportion to the change, which has 9 MB: it is hashed twice, encoded, written to etcd and applied, with no heartbeat in between. The leader could write one between the decision and the batch, and could announce in the head that a long write follows.
+
 ## Tests
 
-None is written yet.
+- `a_change_to_many_tenants_describes_the_first_and_only_counts_the_others` in `crates/wire/tests/config_change.rs`
+
+No test is expected to fail. The elections depend on the machine's speed, and the simulator's coordinators take no time to decide.

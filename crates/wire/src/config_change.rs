@@ -45,14 +45,25 @@ impl Config {
 
     /// One line for each key or entry that is added (`+`), removed (`-`) or changed (`~`) since `old`.
     pub fn differences(&self, old: &Self) -> Vec<String> {
+        self.first_differences(old, usize::MAX).0
+    }
+
+    /// The same, but only so many tenants are described. It also gives the number of the others that have changed.
+    pub fn first_differences(&self, old: &Self, most_tenants: usize) -> (Vec<String>, usize) {
         let mut lines = Vec::new();
         compare("", &old.keys(), &self.keys(), &mut lines);
-        for (name, tenant) in self.tenants.changes_since(&old.tenants) {
-            let was = old.tenants.get(&name).map(|named| &named.tenant);
-            let [was, is] = [was, tenant.as_ref()].map(|it| json!(it.map(Tenant::settings)));
-            compare(&format!("tenants.{name}"), &was, &is, &mut lines);
+        let mut changed = self.tenants.replaced_since(&old.tenants).filter_map(|both @ [was, is]| {
+            let [before, after] = both.map(|named| named.map(|it| &it.tenant));
+            (before != after).then_some((&was.or(is)?.name, [before, after]))
+        });
+        for (name, both) in changed.by_ref().take(most_tenants) {
+            let mut both = both.map(|it| it.map(|it| it.settings().into_owned()));
+            if let [Some(was), Some(is)] = &mut both {
+                drop_common_routes(was, is);
+            }
+            compare(&format!("tenants.{name}"), &json!(both[0]), &json!(both[1]), &mut lines);
         }
-        lines
+        (lines, changed.count())
     }
 
     /// The ways in which going from `old` to this would drop live traffic, or refuse all new connections of some kind.
@@ -138,6 +149,15 @@ pub fn refuse_harms(harms: &[String]) -> Result<(), String> {
 fn indented<'a>(lines: impl ExactSizeIterator<Item = &'a String>) -> String {
     let more = (lines.len() > SHOWN_LINES).then(|| format!("\n  and {} more", lines.len() - SHOWN_LINES));
     lines.take(SHOWN_LINES).map(|line| format!("\n  {line}")).chain(more).collect()
+}
+
+/// One tenant may have 100,000 routes, and those that are the same at either end of the two lists make no line.
+fn drop_common_routes(Tenant { routes: was, .. }: &mut Tenant, Tenant { routes: is, .. }: &mut Tenant) {
+    while !was.is_empty() && was.last() == is.last() {
+        _ = (was.pop(), is.pop());
+    }
+    let same = was.iter().zip(&*is).take_while(|(was, is)| was == is).count();
+    _ = (was.drain(..same), is.drain(..same));
 }
 
 fn compare(path: &str, old: &Value, new: &Value, lines: &mut Vec<String>) {

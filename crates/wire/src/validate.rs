@@ -72,7 +72,11 @@ impl Config {
     /// Checks this configuration, and that a tier which runs `old` can change to it.
     pub fn validate_change(&self, old: &Self) -> Checked {
         self.validate()?;
+        self.validate_step_from(old)
+    }
 
+    /// The second of those checks alone.
+    pub fn validate_step_from(&self, old: &Self) -> Checked {
         fixed("slots", self.slots, old.slots)?;
         fixed("timing.lease", self.timing.lease, old.timing.lease)?;
         let fix = "is fixed for the life of a tier; leave it as it was";
@@ -152,9 +156,11 @@ impl Route {
         self.gateway.map_or(Ok(()), |gateway| unicast("gateway", gateway))?;
         let least_mtu = if self.prefix.addr().is_ipv4() { 576 } else { ipv6::MIN_MTU as u16 };
         self.mtu.map_or(Ok(()), |mtu| within("mtu", mtu, least_mtu..=u16::MAX))?;
-        self.via.iter().try_for_each(|hop| {
-            let usable = hop.port() != 0 && !hop.ip().is_unspecified();
-            require(usable, "via", format!("nothing can be sent to {hop}; give a host's address and port"))
+        self.via.iter().find(|hop| hop.port() == 0 || hop.ip().is_unspecified()).map_or(Ok(()), |hop| {
+            Err(ConfigError::new(
+                "via",
+                format!("nothing can be sent to {hop}; give a host's address and port"),
+            ))
         })
     }
 }

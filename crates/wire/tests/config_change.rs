@@ -153,3 +153,22 @@ fn so_is_an_overflowing_duration_in_any_table() {
         assert!(read.unwrap_err().to_string().contains("too large"), "{key}");
     }
 }
+
+#[test]
+fn a_change_to_many_tenants_describes_the_first_and_only_counts_the_others() {
+    let tenants = |keys: &str, middle: u8| {
+        let route = |net| {
+            format!("{{ prefix = '10.0.{net}.0/24', via = ['127.0.0.1:1'], mac = '02:00:00:00:00:01' }},")
+        };
+        let routes = String::from_iter([1, middle, 9].map(route));
+        read(&String::from_iter(
+            (10..60).map(|n| format!("[tenants.t{n}]\nvni = {n}\n{keys}\nroutes = [{routes}]\n")),
+        ))
+    };
+    let (lines, others) = tenants("max_ports = 7", 2).first_differences(&tenants("", 2), 2);
+    assert_eq!(lines, ["+ tenants.t10.max_ports = 7", "+ tenants.t11.max_ports = 7"]);
+    assert_eq!(others, 48);
+    let (lines, _) = tenants("", 3).first_differences(&tenants("", 2), 1);
+    let starts = Vec::from_iter(lines.iter().map(|line| line.split(" = ").next().unwrap()));
+    assert_eq!(starts, ["- tenants.t10.routes[10.0.2.0/24]", "+ tenants.t10.routes[10.0.3.0/24]"]);
+}

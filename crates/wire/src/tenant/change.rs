@@ -41,7 +41,12 @@ impl Config {
         new.apply(changes);
         let (mut lost, mut vnis) = (BTreeMap::<_, Vec<_>>::new(), BTreeSet::new());
         for [was, is] in new.replaced_since(old) {
-            vnis.extend([was, is].into_iter().flatten().map(|named| named.tenant.vni));
+            if !was
+                .zip(is)
+                .is_some_and(|(was, is)| has_same_hosts(was, is) && is.tenant.vni != self.edge.tenants_vni)
+            {
+                vnis.extend([was, is].into_iter().flatten().map(|named| named.tenant.vni));
+            }
             if let Some(was) = was.filter(|was| is.is_none_or(|is| is.id != was.id)) {
                 let all = lost.entry(was.id).or_insert(vec![Ipv4Net::default().into()]);
                 if was.tenant.routes.iter().any(|route| route.prefix.addr().is_ipv6()) {
@@ -49,6 +54,9 @@ impl Config {
                 }
             }
         }
+        let in_use =
+            BTreeSet::from_iter(old.iter().map(|named| named.tenant.vni).chain([self.edge.tenants_vni]));
+        vnis.retain(|vni| in_use.contains(vni));
         let before = owners((self.edge.tenants_vni, &self.edge.tenants_prefixes()), old, &vnis);
         let after = owners((self.edge.tenants_vni, default), &new, &vnis);
         for (before, after) in before.values().zip(after.values()) {
@@ -170,6 +178,12 @@ impl Edge {
     pub(crate) fn tenants_prefixes(&self) -> Vec<IpNet> {
         self.routes.iter().filter(|it| it.side == Side::Tenants).map(|it| it.prefix).collect()
     }
+}
+
+/// Then the tenant neither loses hosts nor takes any, and its routes need no closer look.
+fn has_same_hosts(was: &Named, is: &Named) -> bool {
+    let [before, after] = [was, is].map(|named| named.tenant.routes.iter().map(|route| route.prefix));
+    was.id == is.id && before.eq(after)
 }
 
 /// The ranges of one VNI that change hands between two sets of routes, each with the tenant that loses it.

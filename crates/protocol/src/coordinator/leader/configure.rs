@@ -30,7 +30,8 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
     if config == old {
         return Ok(Vec::new());
     }
-    if let Some(read) = terms.revision.as_ref().filter(|&read| *read != old.revision()) {
+    let replaced = old.revision();
+    if let Some(read) = terms.revision.as_ref().filter(|&read| *read != replaced) {
         return Err(ConfigChange::stale(read, &cluster.history.config_changes));
     }
     cluster.validate_change(config).map_err(|error| error.to_string())?;
@@ -47,14 +48,24 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
             None => Record::Tenants(tenants),
         }),
         changes_the_rest.then(|| Record::Configured { config: config.without_tenants().into() }),
-        Some(revised(context, old, config, terms)),
+        Some(revised_from(replaced, context, old, config, terms)),
     ];
     Ok(records.into_iter().flatten().collect())
 }
 
 /// The history's entry for a change.
 pub fn revised(context: &LeaderContext, old: &Config, new: &Config, terms: &ChangeTerms) -> Record {
-    let (replaced, differences) = (old.revision(), abridge(new.differences(old)));
+    revised_from(old.revision(), context, old, new, terms)
+}
+
+fn revised_from(
+    replaced: String,
+    context: &LeaderContext,
+    old: &Config,
+    new: &Config,
+    terms: &ChangeTerms,
+) -> Record {
+    let differences = abridge(new.first_differences(old, KEPT_LINES));
     Record::Revised(ConfigChange {
         unix_us: context.unix_us,
         author: terms.author.clone(),
@@ -71,8 +82,10 @@ fn most_flows(LeaderContext { cluster, detector, .. }: &LeaderContext) -> u64 {
     flows.into_values().max().unwrap_or(0)
 }
 
-fn abridge(lines: Vec<String>) -> Vec<String> {
-    let more = (lines.len() > KEPT_LINES).then(|| format!("and {} more", lines.len() - KEPT_LINES));
+/// Each tenant that was not described counts as one line.
+fn abridge((lines, other_tenants): (Vec<String>, usize)) -> Vec<String> {
+    let left_out = lines.len().saturating_sub(KEPT_LINES) + other_tenants;
+    let more = (left_out > 0).then(|| format!("and {left_out} more"));
     let shorten = |line: String| match line.char_indices().nth(KEPT_CHARACTERS) {
         Some((end, _)) => format!("{}...", &line[..end]),
         None => line,
