@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D26"]
-harm = "security"
-summary = "A viewer can exhaust a coordinator's memory."
-when = "Somebody with the viewer's token leaves many large requests unfinished."
-effect = "The coordinator takes up to 8 GB."
-remedy = "Give the viewer's token only to those whom you trust."
-mechanism = "Commands, the API and upkeep"
+status = "mended"
 +++
 
 # viewer-memory: a viewer could exhaust a coordinator's memory
@@ -20,6 +12,14 @@ In an independent test 100 unfinished requests of 32 MiB with the viewer's token
 
 A coordinator keeps each request's body, so that it can pass it to the leader. Every token was allowed the size of the largest configuration.
 
+## Fix
+
+A viewer's request may have a body of 64 KiB. All 256 connections then hold 16 MiB.
+
+## Cost
+
+None.
+
 ## Tests
 
-None is written yet.
+- `only_the_operator_may_send_a_large_body` in `crates/node/src/api/relay.rs`

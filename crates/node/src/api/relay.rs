@@ -12,9 +12,10 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::time::{sleep, timeout};
 
-use super::bounds::{MAX_BODY_BYTES, READ_TIMEOUT};
+use super::bounds::{MAX_BODY_BYTES, MAX_VIEWERS_BODY_BYTES, READ_TIMEOUT};
 use super::failure::{Failure, NotLeading, Problem};
 use super::{ELECTION_TIMEOUT, Endpoint, IDEMPOTENCY_KEY, fresh_key};
+use crate::keys::Token;
 use crate::log::Trouble;
 
 /// Marks a request that has been passed on once, so that two followers cannot bounce it between them.
@@ -31,7 +32,7 @@ pub async fn to_leader(
     next: Next,
 ) -> Result<Response, Failure> {
     let (mut head, body) = request.into_parts();
-    let body = read(body).await?;
+    let body = read(body, head.extensions.get()).await?;
     // Without a key, trying again below could begin one operation twice.
     let key = HeaderValue::try_from(fresh_key()).expect("hexadecimal digits are a valid header");
     head.headers.entry(IDEMPOTENCY_KEY).or_insert(key);
@@ -61,8 +62,9 @@ pub async fn to_leader(
     }
 }
 
-async fn read(body: Body) -> Result<Bytes, Failure> {
-    let read = timeout(READ_TIMEOUT, to_bytes(body, MAX_BODY_BYTES)).await;
+async fn read(body: Body, token: Option<&Token>) -> Result<Bytes, Failure> {
+    let most = if token == Some(&Token::Operator) { MAX_BODY_BYTES } else { MAX_VIEWERS_BODY_BYTES };
+    let read = timeout(READ_TIMEOUT, to_bytes(body, most)).await;
     read.map_err(|_| Failure::new(StatusCode::REQUEST_TIMEOUT, "the body came too slowly"))?
         .map_err(|error| Failure::new(StatusCode::BAD_REQUEST, format!("cannot read the body: {error}")))
 }
@@ -82,4 +84,17 @@ async fn pass_on(leader: &Endpoint, head: &Parts, body: Bytes) -> Option<Respons
     }
     let status = Some(response.status()).filter(|&status| status != StatusCode::SERVICE_UNAVAILABLE)?;
     Some((status, [(CONTENT_TYPE, "application/json")], response.bytes().await.ok()?).into_response())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_operator_may_send_a_large_body() {
+        let runtime = crate::one_thread_runtime().unwrap();
+        let is_read = |(token, bytes)| runtime.block_on(read(vec![0; bytes].into(), Some(&token))).is_ok();
+        let tries = [(Token::Operator, 1 << 20), (Token::Viewer, 1 << 10), (Token::Viewer, 1 << 20)];
+        assert_eq!(tries.map(is_read), [true, true, false]);
+    }
 }
