@@ -99,11 +99,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-health](bugs/backlog-health.md): healthy backends were marked down after an outage
 - [check-never-acks](bugs/check-never-acks.md): an HTTP check takes out a healthy backend whose status comes in a second write
 - [check-without-push](bugs/check-without-push.md): an HTTP check fails at a backend that waits for PSH
-- [dear-backend-stream](bugs/dear-backend-stream.md) (**open**): a backend's stray datagram cost a digest for every VIP of the tier
-- [dear-one-source-port](bugs/dear-one-source-port.md) (**open**): a scan from one source port made each of its packets read thousands of records
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
 - [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
-- [former-backends-freeze](bugs/former-backends-freeze.md) (**open**): one change of backends froze every node for seconds
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
 - [forwarded-hold-down](bugs/forwarded-hold-down.md): a new port forward ignored its port's hold-downs
 - [gone-stream-after-death](bugs/gone-stream-after-death.md): After a failover, a removed backend's UDP stream reaches its former client from the pool
@@ -113,7 +110,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [kill-default-forward](bugs/kill-default-forward.md): `--tenant default` misses connections through that tenant's forwards
 - [kill-default-tenant](bugs/kill-default-tenant.md): `ferry flow kill --tenant default` ends the backends' own connections
 - [kill-untold-ping](bugs/kill-untold-ping.md): neither end of a killed ping is told
-- [many-forwards-removed](bugs/many-forwards-removed.md) (**open**): once 2,049 forwards had been removed, every failover barred UDP at every VIP
 - [one-blind-checker](bugs/one-blind-checker.md): one instance could take a backend out for all, or keep it out
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
 - [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md) (**open**): a leader with a slow clock puts off a drain's deadline for its successors too
@@ -157,8 +153,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [slow-kill](bugs/slow-kill.md): with a slow log, `ferry flow kill` ended nothing
 - [traffic-vip-form](bugs/traffic-vip-form.md): `ferry traffic --vip` rejected the form that it prints
 - [unconfirmed-in-force](bugs/unconfirmed-in-force.md): a change was called in force while the nodes of a lost log ignored it
-- [viewer-memory](bugs/viewer-memory.md) (**open**): a viewer could exhaust a coordinator's memory
-- [viewer-traces-shed](bugs/viewer-traces-shed.md) (**open**): a viewer's traces made a worker shed live traffic
+- [viewer-memory](bugs/viewer-memory.md): a viewer could exhaust a coordinator's memory
 
 ## Configuration
 
@@ -216,6 +211,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [slow-link-fenced](bugs/slow-link-fenced.md): an instance whose link is slow loses all its flows
 - [slow-log-fence](bugs/slow-log-fence.md): a slow log gets a healthy instance fenced, or all of them
 - [stale-heir](bugs/stale-heir.md): an heir that wakes after it was replaced makes a late switch drop the next heir's packets
+- [starting-called-cut-off](bugs/starting-called-cut-off.md) (**open**): a starting instance is called cut off from its next hops
 - [unexplained-refusals](bugs/unexplained-refusals.md) (**open**): live flows were refused under random faults, for no known reason
 - [unstored-fence](bugs/unstored-fence.md): a fence that the witnesses cannot store resets connections once their disks are mended
 
@@ -278,10 +274,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [believed-resets](bugs/believed-resets.md) (**open**): connections that Linux has reset keep their flows for two hours
 - [blind-reset](bugs/blind-reset.md) (**open**): someone who could not see an idle connection could end it
 - [dear-early-reuse](bugs/dear-early-reuse.md): one tenant's SYNs to a worn-out server overload a worker
+- [dear-one-source-port](bugs/dear-one-source-port.md): a scan from one source port made each of its packets read thousands of records
 - [dns-timeout](bugs/dns-timeout.md): `timeouts.dns_ntp` is silently capped by `timeouts.udp`
 - [drain-and-switch](bugs/drain-and-switch.md): a switch's crash reset the connections of a healthy backend that was draining
 - [early-reuse-late-data](bugs/early-reuse-late-data.md): a late segment reaches the next client of a port that was taken early
 - [endless-loss](bugs/endless-loss.md) (**open**): short losses prolong a quarantine only for a bounded time
+- [folded-limits](bugs/folded-limits.md): limits that assume equal slots were far too low in a home slot
 - [forged-handshake](bugs/forged-handshake.md): someone who can forge both ends of a connection can end it without seeing it
 - [forged-odd-answers](bugs/forged-odd-answers.md): Forged packets in a resolver's name let finished lookups fill the pool
 - [forged-strays](bugs/forged-strays.md) (**open**): forged packets in a server's name keep tenants from that server
@@ -299,6 +297,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [martian-error](bugs/martian-error.md): an ICMP error from a martian address reached tenants
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
 - [outage-remap](bugs/outage-remap.md): flows timed out while the tier lost their packets, and got other ports with no error
+- [own-address-dead-switch](bugs/own-address-dead-switch.md): after a switch died, a tenant with its own address could open no TCP
 - [paused-stream](bugs/paused-stream.md): a failover halved the wait for a stream that had paused
 - [renumbered-hairpin-listener](bugs/renumbered-hairpin-listener.md) (**open**): a tenant that listens to a VIP under another port is not told of a death
 - [renumbered-listener](bugs/renumbered-listener.md): a listener whose backend was shown another port was never told of a death
@@ -320,6 +319,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [unanswered-strays](bugs/unanswered-strays.md): a ping to the tier, a tenant's echo reply and GRE got no answer
 - [unheard-challenge](bugs/unheard-challenge.md) (**open**): a port could not be used again if both ends lost its connection and neither heard a challenge
 - [untold-listeners](bugs/untold-listeners.md): refusals to a dead owner's listeners were rate limited
+- [viewer-traces-shed](bugs/viewer-traces-shed.md): a viewer's traces made a worker shed live traffic
 - [vip-reflects](bugs/vip-reflects.md): every packet that a full VIP refused drew an answer
 - [woken-answer](bugs/woken-answer.md) (**open**): the answer to a woken owner's request can still pass for another flow's
 - [woken-owner](bugs/woken-owner.md) (**limit**): a fenced instance that wakes sends under its old mappings, beside its heir
@@ -333,6 +333,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [billed-unsent](bugs/billed-unsent.md): packets that never left were billed
 - [bundle-downgrade](bugs/bundle-downgrade.md) (**open**): a next hop that goes back to bundles of version 1 loses a second of packets
 - [dead-hop](bugs/dead-hop.md): flows leave a dead next hop after more than 1.5 s
+- [dear-backend-stream](bugs/dear-backend-stream.md): a backend's stray datagram cost a digest for every VIP of the tier
 - [egress-drops](bugs/egress-drops.md): a worker drops the tier's own bursts on a link that has room for them
 - [full-link-blocks-drain](bugs/full-link-blocks-drain.md): traffic that fills a slow link keeps an instance from draining
 - [hop-flap](bugs/hop-flap.md) (**open**): a cut from the switches moves flows between healthy next hops
@@ -344,8 +345,10 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [mtu-forgotten](bugs/mtu-forgotten.md): a short cut makes a worker forget a path's MTU
 - [mtu-spreads](bugs/mtu-spreads.md): one instance's stale MTU spread to the whole tier
 - [neighbour-churn](bugs/neighbour-churn.md): unrelated neighbour entries starve every path
+- [neighbours-closed-port](bugs/neighbours-closed-port.md): one tenant's closed port refused another tenant's clients
 - [neighbours-mtu](bugs/neighbours-mtu.md): one tenant's machine set the MTU for every tenant on its hypervisor
-- [new-next-hops](bugs/new-next-hops.md) (**open**): thousands of new next hops stopped a worker's packets
+- [neighbours-orphans](bugs/neighbours-orphans.md) (**open**): after a failover, one tenant's orphan keeps a client from another tenant's backend
+- [new-next-hops](bugs/new-next-hops.md): thousands of new next hops stopped a worker's packets
 - [no-descriptors](bugs/no-descriptors.md): a worker that is out of descriptors drops accepted packets, and anybody can bring that about
 - [oversize-bundle](bugs/oversize-bundle.md): edge bundles exceed the path's MTU
 - [release-before-sent](bugs/release-before-sent.md): a source releases while its last packets are still on its own host
@@ -542,15 +545,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [arp-stalls-switch](bugs/arp-stalls-switch.md): one tenant's ARP requests delay every other tenant's packets
 - [folded-for-good](bugs/folded-for-good.md) (**open**): Nothing is folded or unfolded once it is there
-- [folded-limits](bugs/folded-limits.md) (**open**): limits that assume equal slots were far too low in a home slot
 - [forced-route-takeover](bugs/forced-route-takeover.md): a named tenant's flows were not ended when a route in `edge.routes` took its hosts
 - [forged-too-big](bugs/forged-too-big.md) (**open**): one tenant can lower a server's path MTU for all who share its public address
 - [fullest-own-address](bugs/fullest-own-address.md): the fullest slot's figure is too low for a tenant with addresses of its own
 - [misleading-page](bugs/misleading-page.md): the page and the status showed figures that were old, low or misleading
 - [neighbour-unpairs](bugs/neighbour-unpairs.md): hosts changed their public address when other addresses came or went
-- [neighbours-closed-port](bugs/neighbours-closed-port.md) (**open**): one tenant's closed port refused another tenant's clients
 - [one-tenant-wears-out-server](bugs/one-tenant-wears-out-server.md): one tenant could keep all others from a server
-- [own-address-dead-switch](bugs/own-address-dead-switch.md) (**open**): after a switch died, a tenant with its own address could open no TCP
 - [quota-ratchet](bugs/quota-ratchet.md): each rescale let a tenant at its quota take more ports
 - [stalled-packets-change-tenant](bugs/stalled-packets-change-tenant.md): a packet that has waited is taken for the next tenant's
 - [status-misses-absence](bugs/status-misses-absence.md): the status overlooked what was not there
@@ -706,9 +706,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [forget-ends-quarantine](bugs/forget-ends-quarantine.md): to forget a dead switch let a dead owner's flows be remapped
 - [forgotten-by-all](bugs/forgotten-by-all.md) (**open**): only running nodes remember that a switch was forgotten
+- [former-backends-freeze](bugs/former-backends-freeze.md): one change of backends froze every node for seconds
+- [former-backends-overflowed](bugs/former-backends-overflowed.md) (**open**): a tier that lost count of its former backends never trusts a backend again
 - [frozen-scheduler](bugs/frozen-scheduler.md) (**open**): threads stayed pinned while their scheduler was frozen or exiting
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
+- [many-forwards-removed](bugs/many-forwards-removed.md): once 2,049 forwards had been removed, every failover barred UDP at every VIP
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [old-snapshots](bugs/old-snapshots.md): an old copy of the log had an old count of deaths
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease

@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B16"]
-harm = "refusal"
-summary = "One tenant's closed UDP port can get the clients of another tenant's backend refused."
-when = "Two tenants have a backend at one address and port. One is a one-way UDP service with a quarter of a worker's room, and the other's port is closed."
-effect = "New clients of the first are refused as `table_full`."
-remedy = "Remove the forward to the closed port, or give it `protocol = 'tcp'`."
-mechanism = "Tenants"
+status = "mended"
 +++
 
 # neighbours-closed-port: one tenant's closed port refused another tenant's clients
@@ -24,6 +16,19 @@ A worker noted a closed port by the backend's address alone. Reading found the s
 - the reports to the leader of former backends that still stream, and of those that still drain;
 - the tables that say which VIPs share a backend.
 
+## Fix
+
+Each of these now names the backend's network. A slot's notes move between builds and the reports go to the leader, so those do so only from format 10. A slot still finds a note that was made in format 9.
+
+A successor's notes of orphans [still name no tenant](neighbours-orphans.md).
+
+## Cost
+
+A new UDP flow to a tenant's backend looks up one more digest.
+
 ## Tests
 
-None is written yet.
+- `one_tenants_closed_port_refuses_no_client_of_the_other` in `crates/flows/tests/slot/neighbours.rs`
+- `a_stream_keeps_a_client_from_its_own_tenants_backend_and_not_from_the_others` in `crates/flows/tests/slot/neighbours.rs`
+- `a_former_backend_may_call_a_host_that_was_only_the_other_tenants_client` in `crates/flows/tests/slot/neighbours.rs`
+- `a_port_is_quiet_five_minutes_after_each_removal_and_its_last_stream` in `crates/protocol/src/coordinator/leader/vips/former_ports.rs`, in which another tenant streams from the same address

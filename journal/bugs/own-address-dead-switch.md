@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B16"]
-harm = "refusal"
-summary = "After a switch dies, a tenant with its own address and much UDP can open no TCP."
-when = "A switch is silent, and the tenant opens thousands of UDP flows a second."
-effect = "Its new connections are refused until the switch is given up on."
-remedy = "Give it more addresses."
-mechanism = "Tenants"
+status = "mended"
 +++
 
 # own-address-dead-switch: after a switch died, a tenant with its own address could open no TCP
@@ -20,6 +12,14 @@ In an independent test such a tenant made 3,000 lookups a second. From 21 s afte
 
 While a silent switch keeps idle flows from ending, the last quarter of a slot's ports is kept for TCP. That was applied only to the shared addresses.
 
+## Fix
+
+It also applies to a tenant's own addresses, by a count of their ports that are in use.
+
+## Cost
+
+Such a tenant's new UDP is refused a quarter sooner during that wait, as on a shared address.
+
 ## Tests
 
-None is written yet.
+- `udp_that_cannot_end_leaves_tcp_the_last_quarter_of_a_tenants_own_ports` in `crates/flows/tests/slot/folded_room.rs`

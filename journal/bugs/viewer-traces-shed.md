@@ -1,13 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D26"]
-harm = "lost packets"
-summary = "A viewer's traces can make a busy worker shed packets."
-when = "The tier has tens of thousands of backends, and somebody asks for traces in a loop."
-effect = "A worker that is over half busy sheds packets."
-remedy = "Give the viewer's token only to those whom you trust."
-mechanism = "Commands, the API and upkeep"
+status = "mended"
 +++
 
 # viewer-traces-shed: a viewer's traces made a worker shed live traffic
@@ -20,6 +12,15 @@ In an independent test the tier had 4,096 VIPs with 8 backends each, and a viewe
 
 A trace runs on a copy of the slot and of the worker's context, on the packet thread. That copied all VIPs and backends, which took 15 ms, and nothing spaced traces out.
 
+## Fix
+
+The copy borrows the configuration. A worker makes 100 traces a second at most, and copies no more than 500,000 flows a second for them.
+
+## Cost
+
+Beyond that rate a trace may come back without the instance's answer, whoever has asked for it.
+
 ## Tests
 
-None is written yet.
+- `a_copy_has_the_only_policy_and_gives_it_back` in `crates/flows/src/context.rs`
+- `a_worker_makes_few_traces_in_a_second_and_fewer_of_a_full_slot` in `crates/flows/tests/slot/limits.rs`

@@ -5,7 +5,7 @@ use std::mem::take;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
-use ferry_wire::config::{BackendId, FIRST_PORT, VipId, VipNews};
+use ferry_wire::config::{BackendId, FIRST_PORT, ServicePort, VipId, VipNews};
 use ferry_wire::{Network, SlotId};
 use foldhash::HashMap;
 use rand_chacha::rand_core::Rng;
@@ -27,14 +27,15 @@ pub struct VipCounts {
     /// These are since they were last taken.
     opened: Opened,
     refused: BTreeMap<VipId, u64>,
-    /// For [`VipNews::Draining`]. Whoever reports them empties it.
-    pub draining: BTreeSet<SocketAddr>,
+    /// For [`VipNews::DrainingPorts`]. Whoever reports them empties it.
+    pub draining: BTreeSet<ServicePort>,
 }
 
 /// What a worker knows of the VIPs that are near their [limits](crate::Slot::count_vips) in all its slots together.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct VipRoom {
-    /// The worker's room, divided among its slots. None while VIPs have no default share.
+    pub of_worker: u64,
+    /// That, divided among its slots. None while VIPs have no default share.
     pub per_slot: Option<u64>,
     /// How many more flows each may open. None until it has been counted.
     pub left: HashMap<VipId, Option<u64>>,

@@ -31,7 +31,7 @@ pub struct Vips {
     /// The candidates of all IPv4 services. Every retransmission asks whether its backend is one, in the fast path.
     ipv4_candidates: HashSet<(u128, Network)>,
     /// For each backend that is not gone, its VIP, or None if it has several that take UDP.
-    udp_vips: HashMap<SocketAddr, Option<SocketAddr>>,
+    udp_vips: HashMap<(Network, SocketAddr), Option<SocketAddr>>,
     /// For each VIP that shares a backend's UDP with one at the port of DNS or NTP, that port.
     query_ports: HashMap<SocketAddr, u16>,
 }
@@ -66,8 +66,12 @@ impl Vips {
         let addresses = config.vips.iter().map(|vip| vip.address).collect();
         let mut udp_vips = HashMap::default();
         for vip in config.vips.iter().filter(|vip| vip.protocol != VipProtocol::Tcp) {
+            let network = network_of(vip, config);
             for backend in vip.backends.iter().filter(|it| it.state != BackendState::Gone) {
-                udp_vips.entry(backend.address).and_modify(|it| *it = None).or_insert(Some(vip.address));
+                udp_vips
+                    .entry((network, backend.address))
+                    .and_modify(|it| *it = None)
+                    .or_insert(Some(vip.address));
             }
         }
         let query_ports = query_ports(config);
@@ -91,7 +95,7 @@ impl Vips {
     }
 
     /// Whether this backend's UDP can only be for clients of this VIP.
-    pub fn is_only_vip_of(&self, vip: SocketAddr, backend: SocketAddr) -> bool {
+    pub fn is_only_vip_of(&self, vip: SocketAddr, backend: (Network, SocketAddr)) -> bool {
         self.udp_vips.get(&backend) == Some(&Some(vip))
     }
 
@@ -125,10 +129,6 @@ impl Vips {
 
     pub fn len(&self) -> usize {
         self.addresses.len()
-    }
-
-    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.addresses.iter().copied()
     }
 
     pub fn has_host(&self, host: IpAddr) -> bool {
@@ -176,9 +176,17 @@ fn candidate_key(vip: SocketAddrV4, kind: Kind, backend: SocketAddrV4) -> u128 {
     word(vip) << 64 | word(backend) << 8 | kind as u128
 }
 
+/// Where its backends are.
+fn network_of(vip: &Vip, config: &Config) -> Network {
+    config.tenant_of(vip).flatten().map_or(Network::BACKENDS, Network::from)
+}
+
 fn query_ports(config: &Config) -> HashMap<SocketAddr, u16> {
     let udp = config.vips.iter().filter(|vip| vip.protocol != VipProtocol::Tcp);
-    let pairs = udp.flat_map(|vip| vip.backends.iter().map(|it| (it.address, vip.address)));
+    let pairs = udp.flat_map(|vip| {
+        let network = network_of(vip, config);
+        vip.backends.iter().map(move |it| ((network, it.address), vip.address))
+    });
     let answering = HashMap::from_iter(pairs.clone().filter(|(_, vip)| is_query_port(vip.port())));
     pairs.filter_map(|(backend, vip)| Some((vip, answering.get(&backend)?.port()))).collect()
 }
@@ -223,7 +231,7 @@ impl Service {
         Self {
             id: vip.id(),
             kind,
-            network: tenant.flatten().map_or(Network::BACKENDS, Network::from),
+            network: network_of(vip, config),
             candidates: serving
                 .zip(first_number..)
                 .map(|(it, number)| Candidate {

@@ -29,6 +29,10 @@ const STREAM: [u8; 2] = [10, 11];
 const LOOKUP: [u8; 2] = [0x8A, 0x8B];
 /// The pair has served more than one VIP, or may serve more than one tenant, so no flow may take all its packets.
 const SHARED: [u8; 2] = [0x8C, 0x8D];
+/// To find whose a stream is takes a digest for each VIP of its backend. Any packet may try so many.
+const VIPS_TRIED: usize = 8;
+/// A worker spends about 2% of its time on further ones at most.
+const FURTHER_VIPS_PER_S: u32 = 500_000;
 
 /// A backend, and a client as that sees it.
 #[derive(Clone, Copy)]
@@ -41,10 +45,14 @@ struct Pair<'a> {
 
 impl Pair<'_> {
     fn digests(self, purposes: [u8; 2]) -> [u64; 2] {
-        let hasher = self.policy.hasher;
-        let digests = purposes.map(|purpose| hasher.digest(purpose, self.client, self.backend));
-        // Those of a stream must stay as format 7 has them.
-        if purposes == STREAM { digests } else { digests.map(|it| hasher.extend(it, self.network.0.into())) }
+        purposes.map(|purpose| match purposes {
+            STREAM => self.policy.note_within(self.network, self.plain(purpose)),
+            _ => self.policy.hasher.extend(self.plain(purpose), self.network.0.into()),
+        })
+    }
+
+    fn plain(self, purpose: u8) -> u64 {
+        self.policy.hasher.digest(purpose, self.client, self.backend)
     }
 
     /// Says whose its packets are.
@@ -68,25 +76,43 @@ impl Slot {
         digests.iter().all(|&digest| self.ports.streams.contains(digest, settled_ns))
     }
 
+    fn has_noted_stream(&self, pair: Pair, now_ns: u64, cx: &Context) -> bool {
+        STREAM.into_iter().all(|purpose| {
+            let mut digests = pair.policy.notes_within(pair.network, pair.plain(purpose));
+            digests.any(|digest| self.has_noted(&[digest], now_ns, cx))
+        })
+    }
+
     /// Whether a backend's packet may be of a flow that has ended.
     pub(super) fn has_backends_stream(&self, key: &Key, now_ns: u64, cx: &Context) -> bool {
         let pair = self.pair_of(key, &cx.policy);
-        [STREAM, LOOKUP].into_iter().any(|it| self.has_noted(&pair.digests(it), now_ns, cx))
+        self.has_noted_stream(pair, now_ns, cx) || self.has_noted(&pair.digests(LOOKUP), now_ns, cx)
     }
 
-    /// For a backend's packet that has no flow.
-    pub(super) fn follow_backends_stream(&mut self, key: &Key, datagram: &[u8], now_ns: u64, cx: &Context) {
+    /// For a backend's packet that has no flow. If the note of whose stream it is runs out, it counts as another VIP's for all.
+    pub(super) fn follow_backends_stream(
+        &mut self,
+        key: &Key,
+        datagram: &[u8],
+        now_ns: u64,
+        cx: &mut Context,
+    ) {
         let (policy, pair) = (&cx.policy, self.pair_of(key, &cx.policy));
         let is_late_answer = || {
             Id::of_backend(datagram).is_some_and(|id| self.has_noted(&[pair.of_id(id.value)], now_ns, cx))
-                && !self.has_noted(&pair.digests(STREAM), now_ns, cx)
+                && !self.has_noted_stream(pair, now_ns, cx)
         };
         if !self.has_backends_stream(key, now_ns, cx) || is_late_answer() {
             return;
         }
         let until = Deadline::after(now_ns, self.quarantine.timeout_ns(Class::Udp, policy));
-        for digest in policy.vips.addresses().map(|vip| pair.of_vip(vip)).chain(pair.digests(SHARED)) {
-            if self.has_noted(&[digest], now_ns, cx) {
+        let settled_ns = self.settled_ns(Class::Udp, now_ns, cx);
+        let mut vips = policy.udp_backends.vips_of(service_port(pair.network, pair.backend));
+        let first: [_; VIPS_TRIED] = std::array::from_fn(|_| vips.next());
+        let further = vips.take_while(|_| cx.stream_searches.take(cx.now, FURTHER_VIPS_PER_S));
+        let owners = first.into_iter().flatten().chain(further).map(|vip| pair.of_vip(vip));
+        for digest in owners.chain(pair.digests(SHARED)) {
+            if self.ports.streams.contains(digest, settled_ns) {
                 self.ports.streams.insert(digest, until);
             }
         }
@@ -121,7 +147,7 @@ impl Slot {
                 && may_send_until(old, self.aliases(), policy).is_some_and(|it| !it.has_passed(settled_ns))
                 && query_id.zip(queries.all_ids()).is_none_or(|(id, ids)| ids.contains(&id))
         };
-        let may_be_confused = is_noted(&pair.digests(STREAM))
+        let may_be_confused = self.has_noted_stream(pair, now_ns, cx)
             || is_noted(&pair.digests(LOOKUP)) && query_id.is_none_or(|id| is_noted(&[pair.of_id(id)]));
         self.table.find(&flow.server_key()).is_some_and(|old| is_unnoted(self.table.get(old)))
             || may_be_confused
@@ -198,5 +224,5 @@ fn may_send_until(record: &Record, aliases: &Aliases, policy: &Policy) -> Option
 /// Whether the backend has another VIP. It may be given one at any time, by when a port of the pool may be another tenant's.
 fn may_be_misdelivered(flow: &Flow, aliases: &Aliases, policy: &Policy) -> bool {
     let [client, vip, backend] = flow.all_ends().map(|end| aliases.real(end));
-    policy.is_in_pool(client.ip()) || !policy.vips.is_only_vip_of(vip, backend)
+    policy.is_in_pool(client.ip()) || !policy.vips.is_only_vip_of(vip, (flow.inside(), backend))
 }

@@ -7,6 +7,7 @@ use ferry_wire::config::{FormerPort, PortRole};
 use ferry_wire::packet::{Protocol, ip};
 
 use super::Slot;
+use super::eighths::service_port;
 use crate::clock::Deadline;
 use crate::key::{Key, Kind, Tuple, Way};
 use crate::ports::Ports;
@@ -30,7 +31,7 @@ pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
         && !is_always_a_service(answer.network, answer.tuple.source.port())
     {
         ports.streams.insert(
-            of_client(answer.tuple, policy),
+            policy.note_within(answer.network, of_client(answer.tuple, policy)),
             Deadline::after(record.deadline.as_ns(), CLIENT_IS_KEPT_NS),
         );
     }
@@ -40,7 +41,7 @@ pub(super) fn note(ports: &mut Ports, record: &Record, policy: &Policy) {
 pub(super) fn report(answer: &Key, cx: &mut Context) {
     let role = || cx.policy.service_ports.role(answer.network, Protocol::Udp, answer.tuple.source);
     if answer.kind == Kind::BalancedUdp && matches!(role(), PortRole::Gone | PortRole::LeftOut) {
-        cx.streaming_ports.insert(answer.tuple.source);
+        cx.streaming_ports.insert(service_port(answer.network, answer.tuple.source.into()));
     }
 }
 
@@ -58,7 +59,7 @@ impl Slot {
                 let aliases = &self.ports.aliases;
                 if cx.policy.has_many_left_out && !flow.kind.is_nat() && cx.policy.is_draining(flow, aliases)
                 {
-                    cx.vip_counts.draining.insert(aliases.real(flow.mapping()));
+                    cx.vip_counts.draining.insert(service_port(flow.inside(), aliases.real(flow.mapping())));
                 }
             }
             self.searches_drains_from = next.unwrap_or(0);
@@ -89,9 +90,10 @@ impl Slot {
             return has_flow && !matches!(segment, Some(Ok(segment)) if segment.opens());
         }
         let earliest_ns = cx.earliest_ns(now_ns);
+        let mut notes = cx.policy.notes_within(key.network, of_client(key.tuple, &cx.policy));
         has_flow
             || self.has_backends_stream(key, now_ns, cx)
-            || self.ports.streams.contains(of_client(key.tuple, &cx.policy), earliest_ns)
+            || notes.any(|digest| self.ports.streams.contains(digest, earliest_ns))
             || role != PortRole::Quiet
                 && (self.deaths > 0 && earliest_ns < CLIENT_IS_KEPT_NS
                     || self.may_be_paused_stream(key, earliest_ns, &cx.policy)

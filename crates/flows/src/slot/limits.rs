@@ -6,6 +6,7 @@
 //! A VIP with no `max_flows` has a [default share](default_share) of each worker's room, so that a flood leaves room for a drain.
 //! Each slot enforces its part of a `max_flows`.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -33,6 +34,16 @@ const COUNTED_TOGETHER: usize = 16;
 const SAMPLED_COUNTS: usize = 4096;
 /// No worker's default share is smaller, since so few flows can come together by chance.
 const LEAST_SHARE: u64 = 64;
+
+/// How full a worker is.
+#[derive(Clone, Copy)]
+struct Filling {
+    /// Its live flows.
+    used: u64,
+    /// How many slots it has, and among how many its room is divided.
+    here: u64,
+    among: u64,
+}
 
 impl Slot {
     /// [`Self::flows`], without those that have timed out.
@@ -115,8 +126,13 @@ impl Slot {
 
     /// Its part of the VIP's `max_flows`, or else of its default share.
     fn part_of(&self, service: &Service, room: &VipRoom, policy: &Policy) -> Option<u64> {
-        let of_default = || Some(default_share(room.per_slot?, self.live_flows().into()));
-        let (slot, slots) = match policy.home_of(service.network) {
+        let home = policy.home_of(service.network);
+        let of_default = || {
+            let usual = default_share(room.per_slot?, self.live_flows().into());
+            // A home slot says nothing of how full the others are, and one worker may have all of a tenant's.
+            Some(home.map_or(usual, |it| least_share(room.of_worker) / u64::from(it.count(policy.slots()))))
+        };
+        let (slot, slots) = match home {
             Some(home) => {
                 (SlotId(home.index_of(self.id, policy.slots()).unwrap_or(0)), home.count(policy.slots()))
             }
@@ -132,12 +148,13 @@ impl Slot {
     }
 
     /// Works out, for a few of the VIPs that are near their limits, how many more flows a worker with these `slots` may open.
-    /// Default shares are of its `room`, and with None there are none.
+    /// Default shares are of its `room`, and with None there are none. `get` finds one of the same slots by its number.
     ///
     /// A worker with fewer slots than the `average` has that much less room for them. Otherwise a flood would fill the room
     /// of both ends of a drain again after every move, until the last slots no longer fitted.
     pub fn count_vips<'a>(
         slots: impl Iterator<Item = &'a Self> + Clone,
+        get: impl Fn(SlotId) -> Option<&'a Self>,
         room: u64,
         average: u32,
         cx: &mut Context,
@@ -145,11 +162,14 @@ impl Slot {
         let Context { policy, vip_counts: counts, now, .. } = cx;
         counts.answers.retain(|_, bucket| !bucket.is_full(*now));
         let state = &mut counts.room;
-        let among = average.max(slots.clone().count() as u32);
-        state.per_slot = room.checked_div(among.into());
+        let here = slots.clone().count() as u32;
+        let among = average.max(here);
+        (state.of_worker, state.per_slot) = (room, room.checked_div(among.into()));
+        let used = LazyCell::new(|| slots.clone().map(|slot| u64::from(slot.live_flows())).sum());
         for _ in 0..state.turns.len().min(COUNTED_TOGETHER) {
             let Some(vip) = state.turns.pop_front() else { break };
-            match Self::room_left_to(vip, slots.clone(), (room, among), state, policy) {
+            let worker = Filling { used: *used, here: here.into(), among: among.into() };
+            match Self::room_left_to(vip, slots.clone(), &get, worker, state, policy) {
                 None => _ = state.left.remove(&vip),
                 left => {
                     state.left.insert(vip, left);
@@ -163,23 +183,23 @@ impl Slot {
     fn room_left_to<'a>(
         vip: VipId,
         slots: impl Iterator<Item = &'a Self>,
-        (room, among): (u64, u32),
+        get: impl Fn(SlotId) -> Option<&'a Self>,
+        Filling { used, here, among }: Filling,
         state: &VipRoom,
         policy: &Policy,
     ) -> Option<u64> {
         let kind = Kind::new(vip.protocol.each()[0], Way::ToVip);
         let service = policy.vips.get(vip.address, kind);
         let service = service.filter(|it| it.max_flows.is_none() && counted_as(it, kind) == vip)?;
-        let home = policy.home_of(service.network);
-        let (mut all_held, mut used, mut here, mut at_home, mut is_any_near) = (0, 0, 0, 0, false);
-        for slot in slots {
+        let (home, room) = (policy.home_of(service.network), state.of_worker);
+        let home_slots = home.into_iter().flat_map(|it| it.slots(policy.slots())).filter_map(get);
+        let (mut all_held, mut at_home, mut is_any_near) = (0, 0, false);
+        for slot in home_slots.chain(home.is_none().then_some(slots).into_iter().flatten()) {
             let (held, part) = (slot.held_by(vip, policy), slot.part_of(service, state, policy)?);
-            (all_held, used, here) = (all_held + held, used + u64::from(slot.live_flows()), here + 1);
-            at_home += u64::from(home.is_none_or(|it| it.index_of(slot.id, policy.slots()).is_some()));
+            (all_held, at_home) = (all_held + held, at_home + 1);
             is_any_near |= is_near(held, part);
         }
         // It has half of what is free once it has a third of what the others leave.
-        let among = u64::from(among);
         let of_others = (used.saturating_sub(all_held) * among).checked_div(here)?;
         let mut most = (room.saturating_sub(of_others) / 3).max(least_share(room));
         if among > here {

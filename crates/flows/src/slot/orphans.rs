@@ -183,7 +183,7 @@ impl Slot {
     fn take_note_for_port(&mut self, key: &Key, class: Class, cx: &Context) -> bool {
         let notes = &mut self.quarantine.notes.get_or_insert_default()[class as usize];
         let may_have_had = match key.way {
-            Way::FromBackend => cx.flows_per_slot.try_into().unwrap_or(u32::MAX),
+            Way::FromBackend => cx.room_in_slot(key, &self.ports.aliases).try_into().unwrap_or(u32::MAX),
             _ => cx.policy.pool.ports_of(self.id) as u32,
         };
         take_one(&mut notes.ports, MOST_NOTES.max(may_have_had))

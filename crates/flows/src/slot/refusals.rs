@@ -85,8 +85,8 @@ impl Slot {
             (notes.refusals, notes.counted_until) = (0, until);
         }
         // Anyone can forge a VIP's clients, so as many again are kept for tenants.
-        let most =
-            cx.flows_per_slot.max(LEAST_NOTES).saturating_mul(if key.way == Way::ToVip { 1 } else { 2 });
+        let room = cx.room_in_slot(key, &self.ports.aliases);
+        let most = room.max(LEAST_NOTES).saturating_mul(if key.way == Way::ToVip { 1 } else { 2 });
         if take_one(&mut notes.refusals, most.try_into().unwrap_or(u32::MAX)) {
             for purpose in TOLD {
                 self.ports.hold_downs.insert(self.of_client(of_class(purpose, class), key, policy), until);

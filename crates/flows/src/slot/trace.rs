@@ -8,7 +8,17 @@ use super::Slot;
 use crate::Discard::NoFlow;
 use crate::{Context, Lookup, Verdict};
 
+/// A worker makes so many traces in a second at most, and copies so many records for them. That is about 2% of its time.
+const TRACES_PER_S: u32 = 100;
+const COPIED_RECORDS_PER_S: u32 = 500_000;
+
 impl Slot {
+    /// Whether the worker can spare the time for a trace. If it can, that time is counted as spent.
+    pub fn may_trace(&self, cx: &mut Context) -> bool {
+        let per_s = COPIED_RECORDS_PER_S / self.table.counts().records.max(1);
+        cx.traces.take(cx.now, per_s.clamp(1, TRACES_PER_S))
+    }
+
     /// Gives the verdict, and for a packet that is forwarded its mapping and the network that it is for. Nothing changes.
     /// A segment of an open connection is taken to be in its window.
     pub fn trace(

@@ -57,8 +57,9 @@ impl Slot {
             _ if !may_be_old => cx.reject(lookup, packet, reason, Owed::Nothing),
             Way::FromTenant | Way::FromBackend => cx.reject(lookup, packet, reason, Owed::AtOnce),
             Way::ToVip => {
+                let room = cx.room_in_slot(key, self.aliases());
                 let answers = &mut self.old_vip_answers[kind];
-                let owed = if u64::from(*answers) < cx.flows_per_slot { Owed::AtOnce } else { Owed::AtRate };
+                let owed = if u64::from(*answers) < room { Owed::AtOnce } else { Owed::AtRate };
                 let verdict = cx.reject(lookup, packet, reason, owed);
                 *answers = answers.saturating_add(matches!(verdict, Verdict::Reply(..)).into());
                 verdict

@@ -1,18 +1,19 @@
 //! VIPs and backends' ports that change hands: whose flows end, whose go on, and who may call out.
 
-use std::net::SocketAddrV4;
+use std::net::{SocketAddr, SocketAddrV4};
 use std::time::Duration;
 
 use ferry_flows::{Discard, Policy, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
-use ferry_wire::config::{Backend, FormerPort, Vip, VipProtocol};
+use ferry_wire::config::{Backend, FormerPort, ServicePort, Vip, VipProtocol};
 use ferry_wire::removal::Removal;
 use ferry_wire::table::{Change, RoutingTable};
-use ferry_wire::{Config, VERSION};
+use ferry_wire::{Config, TenantId, VERSION};
 
 use crate::tier::*;
 
 const HOST: SocketAddrV4 = end([10, 0, 0, 2], 5060);
+const HOSTS_PORT: ServicePort = ServicePort(Some(TenantId::DEFAULT), SocketAddr::V4(HOST));
 const SLOTS: u32 = 16;
 
 /// Forwards each of these to the same port of a tenant's host.
@@ -202,7 +203,7 @@ fn nor_does_it_at_a_successor_if_the_backend_is_gone() {
 
 fn is_reported(tier: &mut Tier) -> bool {
     tier.expire();
-    std::mem::take(&mut tier.cx.streaming_ports).contains(&HOST)
+    std::mem::take(&mut tier.cx.streaming_ports).contains(&HOSTS_PORT)
 }
 
 #[test]
@@ -294,7 +295,7 @@ fn a_draining_backend_keeps_its_flows_through_its_own_networks_churn() {
 
 #[test]
 fn a_slot_reports_its_draining_backends_once_thousands_have_been_left_out() {
-    for (count, reported) in [(100, vec![]), (5000, vec![HOST.into()])] {
+    for (count, reported) in [(100, vec![]), (5000, vec![HOSTS_PORT])] {
         let (mut tier, mut many) = (with_a_client(&both(&[VIP])), both(&[OTHER_VIP]));
         let backend = |n: u16| Backend::new(end([172, 16, 9, 9], 40_000 + n).into(), 1);
         many.vips[0].backends = (0..count).map(backend).collect();

@@ -13,7 +13,7 @@ use crate::moving::moved;
 use crate::tenants::{NOISY, QUIET, open, opened, syn, with_addresses, with_tenants};
 use crate::tier::*;
 
-const WEB: SocketAddrV4 = end([10, 0, 0, 9], 5060);
+pub const WEB: SocketAddrV4 = end([10, 0, 0, 9], 5060);
 const FORWARDED: SocketAddrV4 = end([203, 0, 113, 2], 8080);
 
 /// The first tenant has these of ten addresses.
@@ -25,7 +25,7 @@ pub fn with_own(slots: u32, hosts: &[u8], tenant: Tenant) -> Config {
     config
 }
 
-fn and_vip(mut config: Config, address: SocketAddrV4) -> Config {
+pub fn and_vip(mut config: Config, address: SocketAddrV4) -> Config {
     let backends = vec![Backend::new(WEB.into(), 1)];
     config.vips.push(Vip { tenant: Some("noisy".into()), ..Vip::new(address.into(), backends) });
     config

@@ -261,3 +261,13 @@ fn a_fourth_successor_takes_queries_after_their_timeout() {
         "it was refused"
     );
 }
+
+#[test]
+fn a_worker_makes_few_traces_in_a_second_and_fewer_of_a_full_slot() {
+    let traces = [0, 25_000].map(|flows| {
+        let mut tier = Tier::new(&config(1));
+        (0..flows).for_each(|n| _ = tier.balances(&udp(nth(CLIENT, n), VIP)));
+        (0..1000).filter(|_| tier.slots[0].may_trace(&mut tier.cx)).count()
+    });
+    assert_eq!(traces, [100, 20]);
+}

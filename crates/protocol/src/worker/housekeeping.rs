@@ -105,7 +105,7 @@ impl Handler<'_> {
                 slots.count().div_ceil(TICKS_PER_LAP),
             );
             let average = housekeeping.average_slots.of(now, self.membership.table());
-            Slot::count_vips(slots.tables(), slots.max_flows, average, cx);
+            Slot::count_vips(slots.tables(), |id| Some(&slots.get(id)?.flows), slots.max_flows, average, cx);
             // Only the watermark can end it, and by now no switch waits for the ack of an earlier packet.
             if slots.take_quarantine_end(Time::ZERO + (now - Time::ZERO).saturating_sub(timing.ack_delay * 2))
             {

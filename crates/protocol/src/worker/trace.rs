@@ -13,6 +13,9 @@ impl Handler<'_> {
     pub(super) fn trace(&mut self, slot: SlotId, from: Network, probe: &Probe) -> Sight {
         let State { slots, cx, lease, .. } = &mut *self.state;
         let Some(owned) = slots.get(slot).filter(|_| lease.holds(self.now)) else { return Sight::NotHere };
+        if !owned.flows.may_trace(cx) {
+            return Sight::NotHere;
+        }
         // Each packet sets these for itself.
         slots.show_room(slot, cx);
         [cx.age, cx.age_doubt, cx.age_excess] = [Duration::ZERO; 3];

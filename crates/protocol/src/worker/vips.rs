@@ -7,9 +7,11 @@
 mod average;
 mod state;
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::config::{CheckOrder, CheckResult, FormerPort, VipNews};
+use ferry_wire::config::{CheckOrder, CheckResult, FormerPort, ServicePort, VipNews};
+use ferry_wire::format::FORMAT_10;
 use ferry_wire::message::News;
 use ferry_wire::{Network, Time};
 
@@ -60,15 +62,23 @@ impl Handler<'_> {
             vips.results_at = now + self.membership.table().config.timing.health_interval / 4;
             self.membership.tell_leader(News::Vips(VipNews::Checked(std::mem::take(&mut vips.results))));
         }
+        let names_tenants = self.membership.table().format >= FORMAT_10;
         if !cx.streaming_ports.is_empty() && now >= *vips.streams_at.get_or_insert(now + STREAMS_EVERY) {
             vips.streams_at = None;
             let ports = Vec::from_iter(std::mem::take(&mut cx.streaming_ports));
-            self.membership.tell_leader(News::Vips(VipNews::Streaming(ports)));
+            let ipv4 = |it: &ServicePort| if let SocketAddr::V4(port) = it.1 { Some(port) } else { None };
+            self.membership.tell_leader(News::Vips(match names_tenants {
+                true => VipNews::StreamingPorts(ports),
+                false => VipNews::Streaming(ports.iter().filter_map(ipv4).collect()),
+            }));
         }
         if !cx.vip_counts.draining.is_empty() && now >= vips.drains_at {
             vips.drains_at = now + DRAINS_EVERY;
             let backends = Vec::from_iter(std::mem::take(&mut cx.vip_counts.draining));
-            self.membership.tell_leader(News::Vips(VipNews::Draining(backends)));
+            self.membership.tell_leader(News::Vips(match names_tenants {
+                true => VipNews::DrainingPorts(backends),
+                false => VipNews::Draining(backends.iter().map(|it| it.1).collect()),
+            }));
         }
         if now >= vips.counts_at {
             vips.counts_at = now + COUNTS_EVERY;

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{BackendId, HealthCheck, Vip, VipId};
+use super::{BackendId, HealthCheck, ServicePort, Vip, VipId};
 use crate::{Config, TenantId};
 
 /// One health check that a worker is to make now.
@@ -70,6 +70,10 @@ pub enum VipNews {
         flows: u64,
         of: u64,
     },
+    /// In place of `Streaming`, which does not say whose ports they are. Since format 10.
+    StreamingPorts(Vec<ServicePort>),
+    /// The same for `Draining`.
+    DrainingPorts(Vec<ServicePort>),
 }
 
 /// A VIP as the leader sees it. The counts begin again with each leader.

@@ -155,8 +155,17 @@ impl VipWatch {
                     self.has_new_verdicts |= seen.is_down() == Some(!table.unhealthy.contains(&backend));
                 }
             }
-            VipNews::Streaming(ports) => self.former_ports.handle_news(ports),
-            VipNews::Draining(backends) => self.former_ports.with_flows.extend(backends),
+            VipNews::StreamingPorts(ports) => self.former_ports.handle_news(ports),
+            VipNews::DrainingPorts(backends) => self.former_ports.with_flows.extend(backends),
+            VipNews::Streaming(ports) => {
+                self.former_ports
+                    .handle_news(&former_ports::of_any_tenant(ports.iter().map(|&it| it.into()), table));
+            }
+            VipNews::Draining(backends) => {
+                self.former_ports
+                    .with_flows
+                    .extend(former_ports::of_any_tenant(backends.iter().copied(), table));
+            }
             VipNews::HeldFor(port, senders) => self.held_ports.handle_senders(*port, senders),
             VipNews::HeldPorts(ports) => self.held_ports.handle_news(ports),
             // It is for the autoscaler.

@@ -6,11 +6,11 @@
 //! The table forgets the oldest of these ports when it has too many. So one that still has flows is logged again in good time.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{SocketAddr, SocketAddrV4};
+use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::Time;
-use ferry_wire::config::{FormerPort, PortRole, VipProtocol};
+use ferry_wire::config::{FormerPort, PortRole, ServicePort, VipProtocol};
 use ferry_wire::log::Record;
 use ferry_wire::table::{RoutingTable, Version};
 
@@ -21,7 +21,7 @@ const RENEW_EVERY: Duration = Duration::from_secs(20);
 #[derive(Default)]
 pub struct FormerPorts {
     /// The draining backends that workers have reported since the last renewal.
-    pub with_flows: BTreeSet<SocketAddr>,
+    pub with_flows: BTreeSet<ServicePort>,
     renew_at: Time,
     /// For each port that is not yet quiet, when this leader saw it leave or last heard of it. `NEVER` stands for the next decision.
     silent_since: BTreeMap<FormerPort, Time>,
@@ -30,10 +30,16 @@ pub struct FormerPorts {
     look_at: Time,
 }
 
+/// The former ports that a report of format 9 may mean.
+pub fn of_any_tenant(addresses: impl Iterator<Item = SocketAddr>, table: &RoutingTable) -> Vec<ServicePort> {
+    let addresses = BTreeSet::from_iter(addresses);
+    table.former_ports.iter().map(|it| it.0).filter(|it| addresses.contains(&it.1)).collect()
+}
+
 impl FormerPorts {
-    pub fn handle_news(&mut self, streaming: &[SocketAddrV4]) {
-        let streaming = BTreeSet::from_iter(streaming.iter().copied().map(SocketAddr::V4));
-        for (_, since) in self.silent_since.iter_mut().filter(|(it, _)| streaming.contains(&it.0.1)) {
+    pub fn handle_news(&mut self, streaming: &[ServicePort]) {
+        let streaming = BTreeSet::from_iter(streaming);
+        for (_, since) in self.silent_since.iter_mut().filter(|(it, _)| streaming.contains(&it.0)) {
             (*since, self.look_at) = (Time::NEVER, Time::ZERO);
         }
     }
@@ -66,7 +72,7 @@ impl FormerPorts {
         let (with_flows, mut newer) = (std::mem::take(&mut self.with_flows), 0);
         let draining = table.former_ports.iter().rev().filter(|it| it.2.is_some()).copied();
         let old = Vec::from_iter(draining.filter(|it| {
-            let has_flows = with_flows.contains(&it.0.1);
+            let has_flows = with_flows.contains(&it.0);
             newer += usize::from(!has_flows);
             has_flows && newer > MOST_NEWER_PORTS
         }));
@@ -91,7 +97,7 @@ impl FormerPorts {
 mod tests {
     use ferry_wire::config::Backend;
     use ferry_wire::table::Change;
-    use ferry_wire::{Config, ConfigFile, VERSION};
+    use ferry_wire::{Config, ConfigFile, TenantId, VERSION};
 
     use super::*;
 
@@ -107,8 +113,11 @@ mod tests {
         let step = |&second: &u64| {
             let config = if is_listed(second) { &with } else { &without };
             table.apply(&Change::Configured { config: config.clone().into() });
+            // Another tenant has the same address, and streams all the time.
+            let address = "10.0.0.2:99".parse().unwrap();
+            watch.handle_news(&[ServicePort(Some(TenantId(7)), address)]);
             if streams(second) {
-                watch.handle_news(&["10.0.0.2:99".parse().unwrap()]);
+                watch.handle_news(&[ServicePort(Some(TenantId::DEFAULT), address)]);
             }
             let mut records = Vec::new();
             watch.decide(Time::ZERO + Duration::from_secs(second), &table, &mut records);
@@ -134,7 +143,10 @@ mod tests {
                 table.former_ports.iter().any(|it| it.0.1 == first.address),
                 "it is forgotten in round {round}"
             );
-            watch.with_flows.extend(table.has_many_left_out().then_some(first.address));
+            watch.with_flows.extend(of_any_tenant(
+                table.has_many_left_out().then_some(first.address).into_iter(),
+                &table,
+            ));
             let mut records = Vec::new();
             watch.decide(Time::ZERO + RENEW_EVERY * round.into(), &table, &mut records);
             for record in records {
