@@ -285,7 +285,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forged-strays](bugs/forged-strays.md) (**open**): forged packets in a server's name keep tenants from that server
 - [full-slot](bugs/full-slot.md) (**open**): a connection is refused for want of a port while the pool has some free
 - [given-up-ipv6](bugs/given-up-ipv6.md): an IPv6 flow that was given up was ended in silence
-- [guard-after-loss](bugs/guard-after-loss.md) (**open**): a successor's guard of streams runs from the death, though a loss came later
+- [guard-after-loss](bugs/guard-after-loss.md): a successor's guard of streams ran from the death, though a loss came later
 - [hairpin-late-answer](bugs/hairpin-late-answer.md): a late DNS answer passed in another VIP's name, and reached another tenant
 - [hairpin-listener](bugs/hairpin-listener.md): a tenant that listened to one of the tier's own VIPs was never told of a death
 - [hairpin-stream](bugs/hairpin-stream.md): A backend's stream to one tenant reached the next tenant that called the same VIP

@@ -28,3 +28,4 @@ Lookups are most of a slot's new UDP, and an eighth carries [few of them](../bug
 - Once a forger has used up a slot's notes, a further orphan is guarded for only one timeout after its last packet.
 - A timeout that is lowered counts as fallen once its flows have ended. After a death in the next timeout, their streams are guarded for twice the new one.
 - A restored tier does not know which VIPs a backend had left. Once its two timeouts are over, it keeps such a backend's stream from its client's other flows for only one timeout after each packet.
+- After a loss, only new flows other than lookups get the second timeout. An orphan that outlasts the slot's own guard gets one. A move may pass a loss on for only one timeout.

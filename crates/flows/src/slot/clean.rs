@@ -121,7 +121,7 @@ impl Slot {
         let heard_ns = self.answered_ns.max(self.all_notes_due_ns(self.clock.read_ns(cx.now), cx.lag, cx));
         let is_clean = (search.ports, search.next) == (policy.pool.ports_of(self.id), None)
             && Class::CONNECTIONLESS.into_iter().all(|class| self.knows_orphans(class, heard_ns))
-            && !self.quarantine.expects_udp(heard_ns)
+            && !self.quarantine.expects_udp(self.streams_due_ns(heard_ns, self.clock.read_ns(cx.now), cx))
             && !self.quarantine.holds_down_successors_port(heard_ns)
             && !self.ports.streams.contains(unclean(policy), heard_ns);
         (is_clean && policy.earlier_owners.awaits_report(self.id, self.deaths)).then_some(self.deaths)

@@ -89,7 +89,17 @@ impl Slot {
         before(now_ns, cx.losses.lag_of_notes(cx.now, lag, timeout))
     }
 
-    /// The same for every class.
+    /// The reading by which a dead owner's unheard streams are judged, in place of `at_ns`. A lost packet would have renewed
+    /// its flow, and that flow's stream may resume a timeout after its end. So a loss holds this back for two.
+    pub(super) fn streams_due_ns(&self, at_ns: u64, now_ns: u64, cx: &Context) -> u64 {
+        if cx.losses.is_empty() {
+            return at_ns;
+        }
+        let timeout = Duration::from_nanos(self.quarantine.timeout_ns(Class::Udp, &cx.policy));
+        at_ns.min(before(now_ns, cx.losses.lag_of_notes(cx.now, cx.lag.min(cx.usual_lag), timeout * 2)))
+    }
+
+    /// [`Self::notes_due_ns`] for every class.
     pub(super) fn all_notes_due_ns(&self, now_ns: u64, lag: Duration, cx: &Context) -> u64 {
         let due_ns = Class::CONNECTIONLESS.map(|class| self.notes_due_ns(class, now_ns, lag, cx));
         due_ns.into_iter().fold(u64::MAX, u64::min)

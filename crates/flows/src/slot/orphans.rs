@@ -75,7 +75,10 @@ impl Slot {
         let may_be_orphan = self.may_be_orphan(key, class, at_ns, policy);
         let is_stream =
             key.kind.protocol() == Protocol::Udp && class == self.quarantine.class_of(key, false, policy);
-        if !(may_be_orphan || is_stream && self.quarantine.expects_streams(key.class(), at_ns)) {
+        if !(may_be_orphan
+            || is_stream
+                && self.quarantine.expects_streams(key.class(), self.streams_due_ns(at_ns, now_ns, cx)))
+        {
             return false;
         }
         let timeout_ns = self.quarantine.timeout_ns(class, policy);
@@ -164,8 +167,8 @@ impl Slot {
     }
 
     pub(super) fn expects_streams(&self, class: Class, now_ns: u64, cx: &Context) -> bool {
-        self.deaths > 0
-            && self.quarantine.expects_streams(class, self.heard_before_ns(Class::Udp, now_ns, cx))
+        let at_ns = || self.streams_due_ns(self.heard_before_ns(Class::Udp, now_ns, cx), now_ns, cx);
+        self.deaths > 0 && class != Class::Tcp && self.quarantine.expects_streams(class, at_ns())
     }
 
     fn note_orphan(&mut self, key: &Key, class: Class, until: Deadline, policy: &Policy) {

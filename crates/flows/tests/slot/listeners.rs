@@ -47,9 +47,7 @@ fn a_successor_guards_a_paused_stream_for_as_long_as_its_owner_would_have() {
 }
 
 /// The streams went on until then, into a dead switch.
-// Known issue: journal/bugs/guard-after-loss.md
 #[test]
-#[should_panic(expected = "streams reached other clients")]
 fn and_for_two_timeouts_after_a_loss_that_outlasts_its_quarantine() {
     for is_heard_first in [false, true] {
         let (mut table, mut owner) = found(VERSION, &config(16));
