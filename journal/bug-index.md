@@ -112,6 +112,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [kill-untold-ping](bugs/kill-untold-ping.md): neither end of a killed ping is told
 - [one-blind-checker](bugs/one-blind-checker.md): one instance could take a backend out for all, or keep it out
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
+- [shed-checks](bugs/shed-checks.md): an overload took healthy backends out
 - [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md) (**open**): a leader with a slow clock puts off a drain's deadline for its successors too
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
 - [twin-ends-drain](bugs/twin-ends-drain.md): removing a TCP VIP ended another VIP's draining UDP flows at the same address and port
@@ -623,7 +624,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
 - [equal-sums](bugs/equal-sums.md) (**limit**): a wrong join whose checksum fits passes
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
-- [finished-capture](bugs/finished-capture.md) (**limit**): a copy of an unfinished packet is finished like a tunnel's
+- [finished-capture](bugs/finished-capture.md) (**open**): a copy of an unfinished packet is finished like a tunnel's
 - [forged-source](bugs/forged-source.md): a tenant's peer could use any source address
 - [fragment-size](bugs/fragment-size.md): fragments left larger than they came
 - [long-overload](bugs/long-overload.md): several seconds of overload delay packets by most of a minute
@@ -697,7 +698,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
-- [crash-loses-counts](bugs/crash-loses-counts.md) (**limit**): a node's last counts die with it
+- [crash-loses-counts](bugs/crash-loses-counts.md) (**open**): a node's last counts die with it
 - [cut-multiplexer](bugs/cut-multiplexer.md) (**open**): links keep returning to a multiplexer that loses their datagrams
 - [cut-store](bugs/cut-store.md) (**open**): a cut-off instance's backlog delays the sound instances' flows
 - [deadline-offset](bugs/deadline-offset.md): a drain's deadline loses its offset from UTC
@@ -708,7 +709,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forgotten-by-all](bugs/forgotten-by-all.md) (**open**): only running nodes remember that a switch was forgotten
 - [former-backends-freeze](bugs/former-backends-freeze.md): one change of backends froze every node for seconds
 - [former-backends-overflowed](bugs/former-backends-overflowed.md) (**open**): a tier that lost count of its former backends never trusts a backend again
-- [frozen-scheduler](bugs/frozen-scheduler.md) (**open**): threads stayed pinned while their scheduler was frozen or exiting
+- [frozen-scheduler](bugs/frozen-scheduler.md): threads stayed pinned while their scheduler was frozen or exiting
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [many-forwards-removed](bugs/many-forwards-removed.md): once 2,049 forwards had been removed, every failover barred UDP at every VIP
@@ -718,7 +719,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rack-collapse](bugs/rack-collapse.md) (**open**): with no scheduler, a failover leaves a standing overload
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
-- [shed-checks](bugs/shed-checks.md) (**open**): an overload took healthy backends out
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
 - [starved-clients](bugs/starved-clients.md) (**open**): the lightest senders lost every packet in an overload of backends' answers
