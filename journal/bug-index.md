@@ -719,6 +719,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rack-collapse](bugs/rack-collapse.md) (**open**): with no scheduler, a failover leaves a standing overload
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
+- [rollback-remap](bugs/rollback-remap.md) (**open**): an old instance is not told of a new switch's losses
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
 - [starved-clients](bugs/starved-clients.md) (**open**): the lightest senders lost every packet in an overload of backends' answers
