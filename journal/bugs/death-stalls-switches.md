@@ -20,5 +20,8 @@ A switch keeps the dead worker's packets for the 2.2 s of a failover, which is m
 ## Fix
 The dead owner's queue should be dropped a little at a time.
 
+## A fix that is not merged
+Commit 1855e7c2 mends this but for a wait of up to 91 ms, by single runs on six cores. It has not passed the simulator's seeds or the main job. It also has a switch that is behind shed all senders alike, which changes D39.
+
 ## Tests
 It has none yet.

@@ -20,5 +20,8 @@ A packet that waits is hashed twice, copied, ranked and counted by itself, which
 ## Fix
 A switch that is running and behind should shed the excess before it copies or ranks it.
 
+## A fix that is not merged
+Commit 1855e7c2 mends this, by single runs on six cores. It has not passed the simulator's seeds or the main job. It also has a switch that is behind shed all senders alike, which changes D39.
+
 ## Tests
 It has none yet.

@@ -20,5 +20,8 @@ The vote for a flood left the backends' packets out, so the clients won it, and 
 ## Fix
 A party should be a flood only if the others fit the link without it.
 
+## A fix that is not merged
+Commit 1855e7c2 mends this, by single runs on six cores. It has not passed the simulator's seeds or the main job. It also has a switch that is behind shed all senders alike, which changes D39.
+
 ## Tests
 It has none yet.
