@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["N134"]
-harm = "lost packets"
-summary = "Threads stay pinned while `ferry scheduler` is frozen."
-when = "The scheduler stands still while two busy threads are on one core."
-effect = "Packets are shed until it runs again or ends."
-remedy = "Kill the scheduler."
+status = "mended"
 +++
 
 # frozen-scheduler: threads stayed pinned while their scheduler was frozen or exiting
@@ -18,7 +11,10 @@ An independent test stopped `ferry scheduler` while two busy workers were on one
 A thread took its own cores back only when the scheduler's socket closed. A frozen process closes nothing, and one that exits must first find a core for each of its idle threads.
 
 ## Fix
-The pin should be a lease, which the scheduler renews in each thread's page.
+The pin is a lease. The scheduler writes the time into each thread's page every 25 ms. A thread that finds it over 200 ms old takes its own cores back, and returns to its pin once the time is fresh again.
+
+## Cost
+One more load in each turn, from the cache line that has the tick. The page's layout is as before, so the builds of an upgrade still share one scheduler. Threads of an older scheduler have no lease.
 
 ## Tests
-It has none yet.
+- `a_thread_has_its_own_cores_for_as_long_as_its_scheduler_stands_still` in `crates/node/src/scheduler/tests.rs`

@@ -37,6 +37,8 @@ struct Joined {
     socket: Socket,
     page: Page,
     bell: EventFd,
+    /// Where the thread was pinned, while the scheduler stands still.
+    lapsed_pin: Option<Cores>,
 }
 
 impl Client {
@@ -100,7 +102,16 @@ impl Client {
                 (now + CHECK_EVERY, self.missed_calls.min(MOST_MISSED_CALLS - 1));
             self.check();
         }
-        let Some(Joined { page, .. }) = &self.joined else { return Duration::ZERO };
+        let Some(Joined { page, lapsed_pin, .. }) = &mut self.joined else { return Duration::ZERO };
+        // A scheduler that is frozen, or slow to exit, may have left two busy threads on one core.
+        if page.has_pin_lapsed(now) {
+            if lapsed_pin.is_none() {
+                *lapsed_pin = Cores::allowed().ok();
+                self.own_cores.confine(THIS_THREAD).ok();
+            }
+        } else if let Some(pin) = lapsed_pin.take() {
+            pin.confine(THIS_THREAD).ok();
+        }
         // The turn of a thread with no traffic keeps no core polling.
         if page.turn().due() < Turn::NONE.due() {
             page.set_turn(Turn::new(now + LONGEST_TURN, sys::current_core()));
@@ -128,5 +139,5 @@ fn join(name: &str) -> io::Result<Joined> {
     let bell = EventFd::from_flags(EfdFlags::EFD_CLOEXEC | EfdFlags::EFD_NONBLOCK)?;
     let files = [file, bell.as_fd().try_clone_to_owned()?];
     shared::send_files(socket.as_fd(), &gettid().as_raw().to_ne_bytes(), &files)?;
-    Ok(Joined { socket, page, bell })
+    Ok(Joined { socket, page, bell, lapsed_pin: None })
 }

@@ -16,7 +16,7 @@
 //! | `registry` | the threads that have joined |
 //! | `tick` | the choice of the tick |
 //!
-//! No packet depends on it. A thread whose scheduler has gone is left to the kernel, until another starts under that name.
+//! No packet depends on it. A thread whose scheduler has gone or stands still is left to the kernel, until one of that name runs again.
 
 mod client;
 mod page;

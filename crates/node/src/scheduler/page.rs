@@ -1,6 +1,6 @@
 //! The memory that one packet thread shares with the scheduler, and with nobody else.
 //!
-//! The thread writes its next turn there, and the scheduler the tick. Whatever a thread writes, only that thread is moved for it.
+//! The thread writes its next turn there, and the scheduler the tick and when it last ran. Whatever a thread writes, only that thread is moved for it.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -18,6 +18,8 @@ use crate::sys::shared::{Access, Shared};
 pub const LAYOUT: u8 = 2;
 /// A thread wakes by itself this long after its turn was due. The scheduler may have gone, or other programs may leave no core idle.
 pub const LONGEST_WAIT_FOR_CALL: Duration = Duration::from_millis(8);
+/// A thread stays where the scheduler has put it only for this long after that last ran.
+pub const PIN_LASTS: Duration = Duration::from_millis(200);
 const WORDS: usize = 512;
 const WORDS_PER_LINE: usize = 8;
 const CORE_BITS: u32 = 12;
@@ -99,6 +101,16 @@ impl Page {
 
     pub fn tick(&self) -> Duration {
         Duration::from_nanos(self.word(1).load(Relaxed)).min(LONGEST)
+    }
+
+    pub fn renew_pin(&self, now: Time) {
+        self.word(2).store(now.as_nanos(), Relaxed);
+    }
+
+    /// False until it has first been renewed.
+    pub fn has_pin_lapsed(&self, now: Time) -> bool {
+        let renewed_ns = self.word(2).load(Relaxed);
+        renewed_ns > 0 && now > Time::from_nanos(renewed_ns) + PIN_LASTS
     }
 
     pub fn set_tick(&self, tick: Duration) {

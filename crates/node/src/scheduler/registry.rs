@@ -17,7 +17,7 @@ use nix::unistd::Pid;
 use socket2::Socket;
 use tracing::debug;
 
-use super::page::{Page, Turn};
+use super::page::{PIN_LASTS, Page, Turn};
 use super::queues::Queues;
 use super::tick::Tick;
 use super::{Common, Member, Members, REST, check_user};
@@ -60,6 +60,7 @@ impl Registry {
     pub fn run(mut self) {
         let (mut tick, mut members) = (Tick::new(sys::now()), Arc::<Members>::default());
         let (mut queues, mut wait) = (Queues::new(self.common.cores.list()), REST);
+        let mut renew_at = sys::now();
         while !self.common.is_stopped.load(Relaxed) {
             let before = tick.length();
             let has_changed = self.follow_connections(wait);
@@ -69,6 +70,10 @@ impl Registry {
                 self.pollers.iter().for_each(|poller| _ = poller.send(members.clone()));
             }
             let now = sys::now();
+            if now >= renew_at {
+                renew_at = now + PIN_LASTS / 8;
+                members.all.iter().for_each(|member| member.page.renew_pin(now));
+            }
             let has_traffic =
                 queues.count((0..members.all.len()).map(|index| members.look_at(index, now)), now);
             while let Some((index, turn, core)) = queues.even_out() {
@@ -135,6 +140,7 @@ fn join(socket: &Socket, core: &Cores) -> Result<Arc<Member>> {
     let [page, bell] = <[_; 2]>::try_from(files).ok().context("no page and bell")?;
     let page = Page::map(&page, thread)?;
     fcntl(&bell, FcntlArg::F_SETFL(OFlag::O_NONBLOCK))?;
+    page.renew_pin(sys::now());
     core.confine(thread)?;
     Ok(Arc::new(Member { thread, page, bell: bell.into(), placed: 0.into() }))
 }

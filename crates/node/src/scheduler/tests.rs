@@ -104,3 +104,21 @@ fn a_thread_that_is_never_called_wakes_by_itself_and_then_keeps_to_its_own_timer
     };
     assert_eq!([(); 3].map(awaited_a_call), [true, true, false]);
 }
+
+#[test]
+fn a_thread_has_its_own_cores_for_as_long_as_its_scheduler_stands_still() {
+    let (name, own) = (format!("frozen-{}", std::process::id()), Cores::allowed().unwrap());
+    let listener = Socket::new(Domain::UNIX, Type::SEQPACKET, None).unwrap();
+    listener.bind(&address(&name).unwrap()).and_then(|()| listener.listen(1)).unwrap();
+    let mut client = Client::new(&name).unwrap();
+    let (connection, _) = listener.accept().unwrap();
+    let (_, files) = shared::receive_files(connection.as_fd()).unwrap();
+    let (page, pin, began) = (Page::map(&files[0], nix::unistd::gettid()).unwrap(), own.deal(0), sys::now());
+    pin.confine(THIS_THREAD).unwrap();
+    let mut cores_at = |ms, renewed_ms| {
+        page.renew_pin(began + Duration::from_millis(renewed_ms));
+        client.begin_turn(began + Duration::from_millis(ms));
+        Cores::allowed().unwrap()
+    };
+    assert_eq!([cores_at(100, 0), cores_at(240, 0), cores_at(900, 890)], [pin.clone(), own, pin]);
+}
