@@ -138,7 +138,7 @@ impl Losses {
     }
 
     /// Whether a packet may have been lost within this `span` before now.
-    pub(crate) fn is_any_within(&self, now: Time, span: Duration) -> bool {
+    pub fn is_any_within(&self, now: Time, span: Duration) -> bool {
         self.all.0.last().is_some_and(|it| now + SHIFT - it.ended <= span)
     }
 

@@ -24,6 +24,9 @@ const CHECKS_PER_STEP: usize = 16;
 const STEP_EVERY: Duration = Duration::from_micros(250);
 /// A check's request may be sent so many times before the check times out.
 const TRIES: u32 = 4;
+/// A check whose answer the tier may have lost is made again, up to so many times in all. Without an end to that, a dead
+/// backend would stay in for as long as a flood lasted.
+const MOST_ATTEMPTS: u8 = 30;
 const COUNTS_EVERY: Duration = Duration::from_secs(2);
 const DRAINS_EVERY: Duration = Duration::from_secs(10);
 /// The leader waits ten times as long for word of a removed backend's stream.
@@ -36,6 +39,9 @@ impl Handler<'_> {
         if !self.state.lease.holds(now) {
             self.state.vips = VipWatch::default();
             return Time::NEVER;
+        }
+        if self.state.overload.is_shedding() {
+            self.state.vips.shed_at = now;
         }
         while let Some((_, ends)) = self.state.vips.timeouts.pop_front_if(|(at, _)| *at <= now) {
             self.time_out_check(ends);
@@ -100,7 +106,8 @@ impl Handler<'_> {
         }
     }
 
-    fn begin_check(&mut self, CheckOrder { backend, tenant, check }: CheckOrder) {
+    fn begin_check(&mut self, (order, attempts): (CheckOrder, u8)) {
+        let &CheckOrder { backend, tenant, ref check } = &order;
         let (State { vips, egress, cx, slots, .. }, table) = (&mut *self.state, self.membership.table());
         let is_served = |slot| slots.get(slot).is_some_and(|owned| !owned.held);
         let (network, target) =
@@ -120,7 +127,15 @@ impl Handler<'_> {
         }
         vips.running.insert(
             ends,
-            Check { backend, began_at: self.now, slot, placement: table.slots[slot.index()], connection },
+            Check {
+                order,
+                attempts: attempts + 1,
+                configured: table.configured,
+                began_at: self.now,
+                slot,
+                placement: table.slots[slot.index()],
+                connection,
+            },
         );
         vips.longest_fair_wait = table.config.timing.health_interval / 2;
         vips.timeouts.push_back((self.now + table.config.timing.health_interval, ends));
@@ -128,18 +143,30 @@ impl Handler<'_> {
     }
 
     fn time_out_check(&mut self, ends: Ends) {
-        let State { vips, slots, .. } = &mut *self.state;
+        let State { vips, slots, cx, .. } = &mut *self.state;
         let unfinished = vips.running.remove(&ends).filter(|check| check.connection.result.is_none());
-        let Some(Check { backend, began_at, slot, placement, mut connection }) = unfinished else { return };
+        let Some(Check { order, attempts, configured, began_at, slot, placement, mut connection }) =
+            unfinished
+        else {
+            return;
+        };
         // Its answer may be waiting behind other packets, which is no fault of the backend's.
         if vips.backlog_seen_at >= began_at {
             return;
         }
-        if slots.get(slot).is_some() && self.membership.table().slots[slot.index()] == placement {
+        let table = self.membership.table();
+        let result = if slots.get(slot).is_some() && table.slots[slot.index()] == placement {
             vips.outgoing.extend(connection.end(CheckResult::TimedOut).map(|reset| (ends.0, slot, reset)));
-            vips.results.push((backend, CheckResult::TimedOut));
+            CheckResult::TimedOut
         } else {
-            vips.results.push((backend, CheckResult::TimedOutAfterMove));
+            CheckResult::TimedOutAfterMove
+        };
+        // A switch tells of shedding with its packets, and so sooner than of any other loss, and in every format.
+        let may_be_lost = vips.shed_at >= began_at || cx.losses.is_any_within(self.now, self.now - began_at);
+        if !may_be_lost || attempts == MOST_ATTEMPTS {
+            vips.results.push((order.backend, result));
+        } else if configured == table.configured {
+            vips.ordered.push((order, attempts));
         }
     }
 }

@@ -16,7 +16,8 @@ pub(super) type Ends = (Network, SocketAddr, SocketAddr);
 
 #[derive(Default)]
 pub struct VipWatch {
-    pub(super) ordered: Vec<CheckOrder>,
+    /// Each with how often it has been made already.
+    pub(super) ordered: Vec<(CheckOrder, u8)>,
     /// A check stays here until its timeout, so that the rest of an answer is not counted as refused.
     pub(super) running: BTreeMap<Ends, Check>,
     pub(super) timeouts: VecDeque<(Time, Ends)>,
@@ -26,6 +27,8 @@ pub struct VipWatch {
     /// Half of a check's time, and when a packet last came that had waited for longer.
     pub(super) longest_fair_wait: Duration,
     pub(super) backlog_seen_at: Time,
+    /// When the switches were last known to shed this worker's packets.
+    pub(super) shed_at: Time,
     pub(super) step_at: Time,
     pub(super) results_at: Time,
     pub(super) counts_at: Time,
@@ -41,7 +44,10 @@ pub struct VipWatch {
 }
 
 pub(super) struct Check {
-    pub(super) backend: BackendId,
+    pub(super) order: CheckOrder,
+    /// How often it has been made, and under which configuration.
+    pub(super) attempts: u8,
+    pub(super) configured: Version,
     pub(super) began_at: Time,
     pub(super) slot: SlotId,
     /// Where that slot was when the check began.
@@ -52,7 +58,8 @@ pub(super) struct Check {
 impl VipWatch {
     /// Replaces any checks of the last round that have not begun.
     pub fn handle_order(&mut self, checks: Vec<CheckOrder>) {
-        self.ordered = checks;
+        self.ordered.retain(|&(_, attempts)| attempts > 0);
+        self.ordered.extend(checks.into_iter().map(|order| (order, 0)));
     }
 
     /// Takes a packet if it answers a health check. It has `waited` for at least so long in the tier.
@@ -81,10 +88,10 @@ impl VipWatch {
 
     fn handle_answer(&mut self, from: Network, packet: &[u8]) -> Option<()> {
         let ([target, own], header, data) = read_segment(packet)?;
-        let Check { backend, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
+        let Check { order, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
         if connection.result.is_none() {
             self.outgoing.extend(connection.handle(header, data).map(|packet| (from, *slot, packet)));
-            self.results.extend(connection.result.map(|result| (*backend, result)));
+            self.results.extend(connection.result.map(|result| (order.backend, result)));
         }
         Some(())
     }
