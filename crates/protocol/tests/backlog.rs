@@ -177,6 +177,21 @@ fn only_a_large_tier_uses_relays_and_a_link_that_hears_nothing_bypasses_its_own_
     assert_eq!(after(200, true), [true; 3]);
 }
 
+/// Whatever goes by the relay is lost, and the direct path is sound.
+// Known issue: journal/bugs/cut-multiplexer.md
+#[test]
+#[should_panic(expected = "it has gone back")]
+fn a_link_does_not_go_back_to_a_relay_that_still_loses_its_packets() {
+    let mut bench = Bench::among("", 25, 3);
+    let (owner, _) = bench.cluster.table.workers().last().unwrap();
+    let relayed = Vec::from_iter((0..10_000).map(|_| {
+        let is_relayed = bench.switch.relay(bench.now, owner).is_some();
+        bench.millisecond(1, !is_relayed);
+        is_relayed
+    }));
+    assert!(!relayed[1000..].contains(&true), "it has gone back");
+}
+
 /// A switch that is cut off from the leader learns of a restarted instance by a redirect. The relay in its table died with the old one.
 #[test]
 fn a_life_that_the_table_does_not_list_has_no_relay() {
@@ -486,4 +501,60 @@ fn a_switch_tells_its_worker_how_much_it_sheds() {
         "{said}, and {}",
         after - before
     );
+}
+
+/// A switch that can read one packet in a millisecond, or shed five, is offered so many in ten. It may first have stood
+/// still. Returns the longest that a packet lay in its socket in the last of three seconds, and how many it shed.
+fn lag_and_shed(offered_in_10_ms: u32, frozen_ms: u32) -> (Duration, u64) {
+    let mut bench = Bench::new();
+    let shed = |bench: &Bench| -> u64 {
+        bench.switch.counters().iter().filter(|it| it.name == "shed_total").map(|it| it.value).sum()
+    };
+    let (mut next_at, mut longest) = (bench.now, Duration::ZERO);
+    bench.now = bench.now + frozen_ms * MS;
+    for ms in 0..3000 {
+        bench.millisecond(0, true);
+        for _ in 0..5 {
+            let shed_before = shed(&bench);
+            if next_at <= bench.now {
+                longest = if ms < 2000 { Duration::ZERO } else { longest.max(bench.now - next_at) };
+                bench.read(1, next_at);
+                next_at = next_at + 10 * MS / offered_in_10_ms;
+            }
+            if shed(&bench) == shed_before {
+                break;
+            }
+        }
+    }
+    (longest, shed(&bench))
+}
+
+#[test]
+fn a_switch_that_cannot_keep_up_sheds_the_excess_and_keeps_its_lag_short() {
+    let (lag, shed) = lag_and_shed(30, 0);
+    assert!(lag < 60 * MS && (5700..6000).contains(&shed), "{lag:?}, {shed}");
+}
+
+#[test]
+fn but_one_that_is_clearing_the_backlog_of_a_stall_sheds_nothing() {
+    assert_eq!(
+        [(5, 1000), (9, 200), (9, 2000)].map(|(offered, frozen_ms)| lag_and_shed(offered, frozen_ms).1),
+        [0; 3]
+    );
+}
+
+#[test]
+fn a_switch_that_is_behind_queues_next_to_nothing_for_an_overloaded_worker_and_tells_it_so() {
+    let mut worker = SlowWorker::new();
+    let began = worker.bench.now;
+    for ms in 0..300 {
+        worker.bench.read(1, began + ms * MS / 3);
+        worker.run(1, 0, OVERLOADED);
+    }
+    let (before, after) = (worker.run(200, 50, OVERLOADED), worker.run(500, 50, OVERLOADED));
+    let waiting =
+        worker.bench.switch.counters().iter().find(|it| it.name == "waiting_packets").unwrap().value;
+    assert!(waiting <= 50 && after - before > 19_000, "{waiting} wait, and {} were shed", after - before);
+    assert!(worker.demand.is_waiting && worker.demand.shed_per_s > 35_000, "{:?}", worker.demand);
+    assert_eq!(worker.run(200, 50, Some(Load::Behind)), after, "only an overload is a reason to shed");
 }
