@@ -116,6 +116,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [many-forwards-removed](bugs/many-forwards-removed.md) (**open**): once 2,049 forwards had been removed, every failover barred UDP at every VIP
 - [one-blind-checker](bugs/one-blind-checker.md): one instance could take a backend out for all, or keep it out
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
+- [shed-checks](bugs/shed-checks.md): an overload took healthy backends out
 - [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md) (**open**): a leader with a slow clock puts off a drain's deadline for its successors too
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
 - [twin-ends-drain](bugs/twin-ends-drain.md): removing a TCP VIP ended another VIP's draining UDP flows at the same address and port
@@ -369,6 +370,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [borrowed-overload](bugs/borrowed-overload.md): a destination's own packets were shed for its source's overload
 - [copies-for-busy-worker](bugs/copies-for-busy-worker.md): needless retransmits overflowed an overloaded worker's socket
 - [crowded-rescale](bugs/crowded-rescale.md) (**open**): a rescale on a machine whose cores are full sheds packets
+- [cut-multiplexer](bugs/cut-multiplexer.md) (**open**): links keep returning to a multiplexer that loses their datagrams
 - [dead-handshakes](bugs/dead-handshakes.md): closed connections and abandoned handshakes filled a VIP's `max_flows`
 - [dead-switch-quota](bugs/dead-switch-quota.md): beside a dead switch, a tenant or a VIP with a limit was refused nearly everything
 - [early-hold](bugs/early-hold.md): a move hands on the queue of an overload that has just begun
@@ -416,6 +418,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [shed-after-cut](bugs/shed-after-cut.md) (**open**): a switch sheds packets just after a partition has healed
 - [shed-after-rest](bugs/shed-after-rest.md): a packet was shed for an overload that had ended
 - [shed-without-overload](bugs/shed-without-overload.md): a packet was shed for a worker that was not overloaded
+- [shedding-swamps-switches](bugs/shedding-swamps-switches.md): an overloaded worker overloaded its switches
 - [short-stalls](bugs/short-stalls.md): a few short stalls in a row shed packets that the worker could carry
 - [slow-backlog](bugs/slow-backlog.md) (**open**): a backlog of over 4.8 s takes longer than 400 ms to leave
 - [slow-link-unsaid](bugs/slow-link-unsaid.md): the status named no problem while an instance's packets took seconds
@@ -429,6 +432,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stalling-switch](bugs/stalling-switch.md): a switch that keeps stalling sheds next to nothing
 - [stalls-break-bound](bugs/stalls-break-bound.md) (**open**): stalls that keep coming delay packets by over 250 ms
 - [starved-answers](bugs/starved-answers.md): open flows were shed in a queue that new connections had flooded
+- [starved-clients](bugs/starved-clients.md): the lightest senders lost every packet in an overload of backends' answers
+- [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [surge-tail](bugs/surge-tail.md): the last packets of a steep overload were late in a large tier
 - [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
 - [tenants-shed-first](bugs/tenants-shed-first.md) (**open**): tenants are shed before a forged flood from outside
@@ -698,7 +703,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
 - [crash-loses-counts](bugs/crash-loses-counts.md) (**limit**): a node's last counts die with it
-- [cut-multiplexer](bugs/cut-multiplexer.md) (**open**): links keep returning to a multiplexer that loses their datagrams
 - [cut-store](bugs/cut-store.md) (**open**): a cut-off instance's backlog delays the sound instances' flows
 - [deadline-offset](bugs/deadline-offset.md): a drain's deadline loses its offset from UTC
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
@@ -706,7 +710,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [forget-ends-quarantine](bugs/forget-ends-quarantine.md): to forget a dead switch let a dead owner's flows be remapped
 - [forgotten-by-all](bugs/forgotten-by-all.md) (**open**): only running nodes remember that a switch was forgotten
-- [frozen-scheduler](bugs/frozen-scheduler.md) (**open**): threads stayed pinned while their scheduler was frozen or exiting
+- [frozen-scheduler](bugs/frozen-scheduler.md): threads stayed pinned while their scheduler was frozen or exiting
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
@@ -715,14 +719,10 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rack-collapse](bugs/rack-collapse.md) (**open**): with no scheduler, a failover leaves a standing overload
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
-- [shed-checks](bugs/shed-checks.md) (**open**): an overload took healthy backends out
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
-- [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
-- [starved-clients](bugs/starved-clients.md) (**open**): the lightest senders lost every packet in an overload of backends' answers
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
 - [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
 - [stopped-switch-routed](bugs/stopped-switch-routed.md): flows ended if the router kept sending to a switch that had stopped
-- [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
