@@ -3,57 +3,21 @@
 //! A failover leaves millions of them, and a switch that dropped them all in one turn would read nothing for a third of a second.
 //! So they stay in the dead owner's queue, which numbers nothing more, and each turn drops a few thousand.
 
+mod state;
+
 use std::time::Duration;
 
 use ferry_wire::api::Fate;
 use ferry_wire::{SlotId, Time};
-use foldhash::{HashMap, HashSet};
 
+pub use self::state::Abandoned;
+use self::state::PACKETS_PER_TURN;
 use super::discards::Discards;
 use super::routes::OWNER_DIED;
 use super::{Counts, Life};
-use crate::overload::admission::Admission;
-use crate::overload::queue::Waiting;
 
-/// A turn drops so many, and the next follows within this time.
-const PACKETS_PER_TURN: usize = 4096;
+/// While there are more, the next turn follows within this time.
 const TURN_EVERY: Duration = Duration::from_millis(1);
-
-/// Which of one link's waiting packets are abandoned.
-#[derive(Default)]
-pub struct Abandoned {
-    /// Those of each slot that arrived before then.
-    before: HashMap<SlotId, Time>,
-    /// The slots whose successors have yet to be told of the loss.
-    untold: HashSet<SlotId>,
-}
-
-impl Abandoned {
-    pub fn has(&self, it: &Waiting) -> bool {
-        self.before.get(&it.slot).is_some_and(|&before| it.arrived_at < before)
-    }
-
-    /// Returns from when on the queue must be looked through now, if all that is owed to anyone arrived `since` then.
-    /// Any slot may have packets in the part that is put off, and is `lost` until that ends.
-    pub fn put_off(&self, queue: &Admission, since: Time, lost: &mut HashMap<SlotId, Time>) -> Time {
-        let (packets, last_at) = queue.older_than(since);
-        if packets <= PACKETS_PER_TURN {
-            return Time::ZERO;
-        }
-        lost.extend(self.untold.iter().map(|&slot| (slot, last_at)));
-        since
-    }
-
-    pub fn note_lost(&self, it: &Waiting, lost: &mut HashMap<SlotId, Time>) {
-        if self.untold.contains(&it.slot) {
-            lost.insert(it.slot, it.arrived_at);
-        }
-    }
-
-    pub fn without_news(self) -> Self {
-        Self { untold: HashSet::default(), ..self }
-    }
-}
 
 impl Life {
     /// The slot is leaving this link, and its waiting packets from `before` then are of dead flows.
