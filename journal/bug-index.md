@@ -112,6 +112,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [kill-untold-ping](bugs/kill-untold-ping.md): neither end of a killed ping is told
 - [one-blind-checker](bugs/one-blind-checker.md): one instance could take a backend out for all, or keep it out
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
+- [retried-checks](bugs/retried-checks.md) (**open**): repeated health checks are counted wrongly
 - [shed-checks](bugs/shed-checks.md): an overload took healthy backends out
 - [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md) (**open**): a leader with a slow clock puts off a drain's deadline for its successors too
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
@@ -611,6 +612,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [long-wait-remap](bugs/long-wait-remap.md): a UDP flow whose packets wait through a long fault comes back on another port
 - [outlived-switch](bugs/outlived-switch.md): a packet that outlives its switch opens its ended flow afresh
 - [pause-behind-slow-link](bugs/pause-behind-slow-link.md): a worker misses its own pause when its switches' answers are slow
+- [short-guards](bugs/short-guards.md) (**open**): what is left of a successor's shorter guard
 - [silent-switch](bugs/silent-switch.md): the tier has to guess what a silent switch has been sent
 - [slow-link-doubt](bugs/slow-link-doubt.md): behind a slow link, ever more replies were refused as doubtful
 - [udp-refused-with-no-leader](bugs/udp-refused-with-no-leader.md) (**open**): beside a dead switch and a dead instance, a tier with no leader refuses new UDP

@@ -13,6 +13,8 @@ remedy = "Forget a switch only once the router has left it."
 
 This is what is left of [forget-ends-quarantine](forget-ends-quarantine.md). The simulator's checker found it in seeds 2936, 1900000482 and 1000000000000000, and now leaves such packets out. It has not been seen on real processes.
 
+An independent check found those two excuses wider than this bug. `follows_lost_log` turns off the check of unseen packets for the rest of a run whose log was replaced, and `is_remembered` does not ask whether the worker restarted. They should go with the fix.
+
 The table does not keep a forgotten switch, so a new worker hears of it from the switches that saw it go. The fix is for the table to keep it until the leader logs that the hold time has passed.
 
 ## Tests

@@ -11,7 +11,7 @@ In an independent test, a host with a switch and an instance was down for one an
 An owner takes a loss for its flow's last packet, and guards the stream for two timeouts from then. A loss prolonged a successor's quarantine by one timeout, and [its guard](paused-stream.md) by no more.
 
 ## Fix
-For unheard streams, a successor waits two timeouts after a loss. [The decision](../decisions/paused-streams.md) lists what is left.
+For unheard streams, a successor waits two timeouts after a loss. [Some gaps are left](short-guards.md), among them a move in the second timeout.
 
 ## Cost
 The eighth of the ports, and the refusals where a slot has no safe port or backend, last two timeouts after any loss that began within them.
