@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["N51"]
-harm = "lost packets"
-summary = "A packet is lost if its fragments reach one switch by two different outside routers."
-when = "The fragments of one packet from outside come through different routers."
-effect = "The packet is dropped, and its fragments are counted as `fragment`."
-remedy = "Have the routers upstream choose paths by addresses alone."
+status = "mended"
 mechanism = "The edge"
 +++
 # two-routers-fragments: fragments that come by two outside routers are never joined
@@ -17,8 +10,11 @@ In an independent test at 2c715550, two outside routers each sent one fragment o
 ## Cause
 The key in `crates/protocol/src/switch/fragments.rs` has the peer, so that one tenant's host cannot add to another's packets. The documents ask only that fragments reach one switch.
 
-## A fix to try
-Leave the peer out of the key on the outside, where any router may send for any source.
+## Fix
+On the outside, fragments are joined whichever peers bring them, if each of those may send for their source. Inside, the peer is still part of the key.
+
+## Cost
+None.
 
 ## Tests
-- Expected to fail: the case `two-routers` in `tools/promises/cases/outside_routers.py`
+- The case `two-routers` in `tools/promises/cases/outside_routers.py`

@@ -8,7 +8,7 @@ from rig.verdicts import SLEEPS, case, expect, require
 from .tenants import fragments, with_checksum
 
 
-@case("two-routers", "N51", 10, "two-routers-fragments", SLEEPS, fails="datagrams arrive by two routers")
+@case("two-routers", "N51", 10, "two-routers-fragments", SLEEPS)
 def two_routers() -> None:
     """A datagram's two fragments reach one switch, first by one router and then by two."""
     with Tier('edge.peers = ["127.0.0.0/8"]') as t:

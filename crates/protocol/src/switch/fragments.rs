@@ -30,6 +30,9 @@ const MOST_BETWEEN: u32 = 64;
 /// What a fragment that never became part of a packet is counted under.
 const REASON: &str = "fragment";
 
+/// In place of the peer, for fragments that may be joined whichever peer has brought them.
+pub(super) const ANY_ROUTER: IpAddr = IpAddr::V4(std::net::Ipv4Addr::UNSPECIFIED);
+
 /// The peer, the VNI and the named tenant, so that nobody can add to another's packets; then the source and destination.
 type Hosts = (IpAddr, u32, Option<TenantId>, IpAddr, IpAddr);
 /// With the identification.
