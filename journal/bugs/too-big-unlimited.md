@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D23"]
-harm = "security"
-summary = "A forger can aim the tier's \"fragmentation needed\" errors at a third party, with no limit on the rate."
-when = "Packets with a forged source come for a VIP, forbid fragments, and are larger than the backend's route carries."
-effect = "Each draws an ICMP error to that source."
-remedy = "Filter forged sources at the outside router."
+status = "mended"
 mechanism = "Next hops"
 +++
 # too-big-unlimited: errors about packets that are too big have no limit on their rate
@@ -17,8 +10,13 @@ In an independent test at 2c715550, 4,000 packets of 1,500 bytes for a VIP drew 
 ## Cause
 `Egress::fit_and_send` in `crates/protocol/src/next_hop/egress.rs` takes no token from the limit on replies.
 
-## A fix to try
-Limit these errors towards the outside, for each client's network, so that a forger cannot keep other clients from finding their MTU.
+## Fix
+Each worker sends each /24 (in IPv6, /48) of the VIPs' clients `limits.stray_replies_per_s` of these errors a second, and 200 if that is lower. So a forger keeps no other network from finding its MTU.
+Errors about translated flows are not limited. Only a tenant can open such a flow, and a limit would let it use up a server's errors for the other tenants.
+
+## Cost
+Beyond that rate a packet that is too big is dropped in silence, and counted as `too_big`.
 
 ## Tests
-- Expected to fail: the case `too-big:rate` in `tools/promises/cases/too_big.py`
+- `each_network_of_a_vips_clients_is_told_at_a_limited_rate_that_packets_are_too_big` in `crates/flows/tests/slot/replies.rs`
+- The case `too-big:rate` in `tools/promises/cases/too_big.py`

@@ -65,6 +65,10 @@ impl Charge {
         Self { vip, inside, bytes_and_way: (bytes as u32) << 1 | u32::from(way.entry() == Side::Outside) }
     }
 
+    pub(crate) fn is_balanced(self) -> bool {
+        self.vip != 0
+    }
+
     #[inline(always)]
     fn add_to(self, volumes: &mut Volumes) {
         let volume = Volume { packets: 1, bytes: (self.bytes_and_way >> 1).into() };

@@ -14,7 +14,7 @@ use std::time::Duration;
 use ferry_wire::packet::build::{IpPacket, Transport};
 use ferry_wire::packet::tcp::Flags;
 use ferry_wire::packet::{Error, Protocol, icmp, ip, ipv6, tcp};
-use ferry_wire::{Side, Time};
+use ferry_wire::{Network, Side, Time};
 
 use crate::hash::scale;
 use crate::key::{Key, Tuple, Way};
@@ -22,6 +22,8 @@ use crate::{Context, Discard, Lookup, Policy, Verdict};
 
 /// Clients' networks share so many rates, by a keyed hash.
 const NETWORK_RATES: usize = 1024;
+/// Honest clients need these errors, however few strays an operator wants answered.
+const LEAST_TOO_BIG_PER_S: u32 = 200;
 
 /// How a packet is answered, in view of the flows that a dead owner may have had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -55,6 +57,23 @@ impl TokenBucket {
             self.full_at = full_at;
         }
         has_token
+    }
+}
+
+/// A rate for each network of clients. It takes no memory until it is first used.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct NetworkRates(Vec<TokenBucket>);
+
+impl NetworkRates {
+    /// A network is the smallest that the Internet routes.
+    fn of(&mut self, client: IpAddr, policy: &Policy) -> &mut TokenBucket {
+        let network: IpAddr = match client {
+            IpAddr::V4(it) => Ipv4Addr::from_bits(it.to_bits() & !0 << (32 - 24)).into(),
+            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() & !0 << (128 - 48)).into(),
+        };
+        let end = SocketAddr::new(network, 0);
+        self.0.resize_with(NETWORK_RATES, TokenBucket::default);
+        &mut self.0[scale(policy.hasher.digest(0, end, end), NETWORK_RATES as u64) as usize]
     }
 }
 
@@ -114,16 +133,20 @@ impl Context {
         Verdict::Reply(key.network.side(), reason)
     }
 
-    /// A network is the smallest that the Internet routes. Its rate is never zero, or a lost flow might never be told.
+    /// Its rate is never zero, or a lost flow might never be told.
     fn take_answer_for(&mut self, client: IpAddr) -> bool {
-        let network: IpAddr = match client {
-            IpAddr::V4(it) => Ipv4Addr::from_bits(it.to_bits() & !0 << (32 - 24)).into(),
-            IpAddr::V6(it) => Ipv6Addr::from_bits(it.to_bits() & !0 << (128 - 48)).into(),
-        };
-        let (rates, end) = (&mut self.vip_counts.answers_by_network, SocketAddr::new(network, 0));
-        rates.resize_with(NETWORK_RATES, TokenBucket::default);
-        let place = scale(self.policy.hasher.digest(0, end, end), NETWORK_RATES as u64);
-        rates[place as usize].take(self.now, self.policy.stray_replies_per_s.max(1))
+        let rate = self.policy.stray_replies_per_s.max(1);
+        self.vip_counts.answers_by_network.of(client, &self.policy).take(self.now, rate)
+    }
+
+    /// Whether the sender of the packet that was last translated may be told that it is too big. Anyone can open a flow
+    /// to a VIP in another's name. Each network has a rate of its own, so that a forger keeps no other from finding its MTU.
+    pub fn may_tell_too_big(&mut self, from: Network, sender: IpAddr) -> bool {
+        let rate = self.policy.stray_replies_per_s.max(LEAST_TOO_BIG_PER_S);
+        from != Network::OUTSIDE
+            || !self.charge.is_balanced()
+            || self.policy.is_in_pool(sender)
+            || self.vip_counts.too_big_by_network.of(sender, &self.policy).take(self.now, rate)
     }
 
     /// Answers the packet if it is a ping to a VIP's address.

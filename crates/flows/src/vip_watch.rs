@@ -12,7 +12,7 @@ use rand_chacha::rand_core::Rng;
 
 use crate::hash::scale;
 use crate::key::{Key, Way};
-use crate::reply::TokenBucket;
+use crate::reply::{NetworkRates, TokenBucket};
 use crate::{Context, Discard};
 
 const FIRST_UNPRIVILEGED_PORT: u16 = 1024;
@@ -22,8 +22,10 @@ pub struct VipCounts {
     pub(crate) room: VipRoom,
     /// For the answers to each VIP's refusals. Those that are full again are dropped.
     pub(crate) answers: HashMap<SocketAddr, TokenBucket>,
-    /// For what a successor answers beyond what it could owe. Empty until it has.
-    pub(crate) answers_by_network: Vec<TokenBucket>,
+    /// For what a successor answers beyond what it could owe.
+    pub(crate) answers_by_network: NetworkRates,
+    /// For the errors about packets that are too big for their backend's route.
+    pub(crate) too_big_by_network: NetworkRates,
     /// These are since they were last taken.
     opened: Opened,
     refused: BTreeMap<VipId, u64>,

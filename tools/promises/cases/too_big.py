@@ -16,7 +16,7 @@ from .medley import add_tenant
 IP_MTU_DISCOVER, IP_PMTUDISC_DO = 10, 2
 
 
-@case("too-big:rate", "D23", 8, "too-big-unlimited", fails="errors went to one outside address")
+@case("too-big:rate", "D23", 8, "too-big-unlimited")
 def rate() -> None:
     """4,000 packets of 1,500 bytes come for a VIP whose backends' route carries 1,450."""
     with Tier(routes=TO_OUTSIDE + route("backends", "172.16.0.0/12", more="mtu = 1450"), instances=1, spares=0) as t:

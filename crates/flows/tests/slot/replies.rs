@@ -295,3 +295,16 @@ fn a_successor_tells_every_client_of_a_dead_owners_vip_and_not_every_one_that_fi
     assert_eq!(answered(&mut tier, Outside, |n| tcp(nth(SERVER, n), VIP, ACK, 1, 1)), FLOOD);
     assert_eq!(answered(&mut tier, Outside, |n| udp(nth(CLIENT, n), OTHER_VIP)), FLOOD);
 }
+
+#[test]
+fn each_network_of_a_vips_clients_is_told_at_a_limited_rate_that_packets_are_too_big() {
+    let mut tier = Tier::new(&config(4));
+    let mut told = |side: Side, packet: &[u8]| {
+        let sender = (*Seen::read(packet).source.ip()).into();
+        assert!(matches!(tier.send(side, packet).0, Verdict::Forward(_)));
+        (0..FLOOD).filter(|_| tier.cx.may_tell_too_big(side.into(), sender)).count() as u32
+    };
+    let clients = [CLIENT, end([198, 51, 100, 9], 9), end([198, 18, 0, 1], 9)];
+    assert_eq!(clients.map(|client| told(Outside, &udp(client, VIP))), [200, 0, 200]);
+    assert_eq!(told(Tenants, &udp(TENANT, SERVER)), FLOOD);
+}
