@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B16"]
-harm = "refusal"
-summary = "Some connections that both ends have closed by a reset keep their flows for two hours, and can fill a VIP."
-when = "A client aborts an upload on a lossy path, or resets with the number of its FIN as macOS does, and the other end is Linux."
-effect = "The flow stays for two hours and counts towards `max_flows`, so new connections can be refused while none is open."
-remedy = "Leave room in `max_flows`, or lower `timeouts.tcp_established`."
+status = "mended"
 mechanism = "NAT and TCP tracking"
 +++
 # believed-resets: connections that Linux has reset keep their flows for two hours
@@ -23,9 +16,17 @@ The kernel's NAT kept the first kind for under five minutes, and the second for 
 `track_reset` in `crates/flows/src/tcp.rs` assumes that an end believes only the number that it expects next, and challenges any other. Linux also believes the end of its highest SACK block, and the number of a FIN that it has had.
 It then sends nothing, so no exact reset follows, and the flow is not even shortened. That SACK is the cause of the first way is inferred.
 
-## A fix to try
-After any reset that passes and does not close its flow, send its sender a keep-alive, at a limited rate. An end that has closed answers with the exact reset, and a forger gains nothing.
+## Fix
+If a flow is still open a second after a reset that passed, both its ends are sent a keep-alive, up to three times. An end that has closed answers with the exact reset, which closes the flow.
+Both are asked, since a firewall that has seen the reset may hide its sender.
+
+To shorten the flow's timeout instead would let a forger who hits the window end an idle connection. To probe at once, and only once, would fail on the very paths that lose segments.
+
+## Cost
+Such a reset takes the slow path, and its flow counts for a second longer. A forger who hits a connection's window draws three keep-alives to each end in four seconds, however many resets it sends.
+The list of flows to probe does not move with its slot. A flow whose slot moves in the second after the reset stays until its timeout, as all did before.
 
 ## Tests
-- Expected to fail: the case `linux:aborted-uploads` in `tools/promises/cases/linux_resets.py`
-- Expected to fail: the case `linux:reset-at-fin` in `tools/promises/cases/linux_resets.py`
+- `a_flow_closes_after_an_inexact_reset_that_linux_has_believed` in `crates/flows/tests/slot/tcp.rs`
+- `guessed_resets_draw_three_probes_however_many_they_are_and_shorten_nothing` in `crates/flows/tests/slot/tcp.rs`
+- The cases `linux:aborted-uploads` and `linux:reset-at-fin` in `tools/promises/cases/linux_resets.py`

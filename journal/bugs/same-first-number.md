@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["B16", "N58"]
-harm = "outage"
-summary = "A small device that restarts, and connects from the same port with the same sequence number, gets no answer for two hours."
-when = "A client loses a TCP connection in silence, and its server forgets it. The client connects again from the same port and initial sequence number."
-effect = "Its SYNs get no answer and no error, until the old flow times out."
-remedy = "End the old flow with `ferry flow kill`, or have the device use another port."
+status = "mended"
 mechanism = "NAT and TCP tracking"
 +++
 # same-first-number: a device that reconnects from the same port and sequence number hangs for two hours
@@ -18,8 +11,16 @@ In an independent test at 2c715550 a device lost power, and its server closed an
 ## Cause
 `note_new_syn` in `crates/flows/src/tcp.rs` takes a SYN with the old number for a copy. So the server's new SYN-ACK is judged by the old connection's windows.
 
-## A fix to try
-After the handshake, take a SYN-ACK that acknowledges the client's first number from a new number of its own for a restart. Challenge both ends, as for any other.
+## Fix
+If the server acknowledges the client's first number after the handshake, from a number that does not fit the old connection, both ends are challenged, as for any other restart.
+Late copies of the old SYN and of its answer still pass, and change nothing. If the backend takes no new connections it may be dead, so there a second such SYN challenges the client, if the flow had been silent for two seconds when the first reached the tier.
+A first attempt lacked that condition, and the simulator showed it dropping copies that had waited in a switch.
+
+## Cost
+None.
 
 ## Tests
-- Expected to fail: the case `handshake:same-number` in `tools/promises/cases/handshakes.py`
+- `and_after_a_connection_that_it_never_closed` in `crates/flows/tests/slot/restarts.rs`
+- `such_a_client_connects_though_neither_end_hears_its_challenge` in `crates/flows/tests/slot/restarts.rs`
+- `such_a_client_avoids_a_backend_that_is_down` in `crates/flows/tests/slot/restarts.rs`
+- The case `handshake:same-number` in `tools/promises/cases/handshakes.py`

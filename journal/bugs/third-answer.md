@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B16"]
-harm = "lost packets"
-summary = "A connection times out if its server answers each SYN from a new number, and the first two answers are lost."
-when = "A stateless server answers each SYN from a new sequence number, and the first two answers are lost between the tier and the client."
-effect = "The later answers are dropped, and that attempt to connect times out."
-remedy = "Connect again."
+status = "mended"
 mechanism = "NAT and TCP tracking"
 +++
 # third-answer: only a server's first two different SYN-ACKs pass
@@ -17,8 +10,13 @@ It was a known cost of mending [two-syn-acks](two-syn-acks.md). An independent t
 ## Cause
 A flow's record has room for two of the server's numbers, and `answer_again` in `crates/flows/src/tcp.rs` drops an answer that it cannot remember.
 
-## A fix to try
-Let a later answer replace the older of the two.
+## Fix
+A third answer passes once the client has repeated its SYN since the second, and takes the second's place in the record. The first is kept, since a client behind a long delay takes that one.
+Without a new SYN it is still dropped: the answers to a backlog of SYNs come together, and the client may then take either of the first two.
+
+## Cost
+If the first answer is lost, and the second reaches the client only after a third has passed, the client's ACK is reset. That takes a round trip longer than its time between SYNs.
 
 ## Tests
-- Expected to fail: the case `handshake:third-answer` in `tools/promises/cases/handshakes.py`
+- `a_client_that_asks_again_gets_any_number_of_answers_and_may_take_the_first_or_the_latest` in `crates/flows/tests/slot/tcp.rs`
+- The case `handshake:third-answer` in `tools/promises/cases/handshakes.py`

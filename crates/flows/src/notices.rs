@@ -174,6 +174,20 @@ impl Context {
         self.notices.order.push_front(id);
     }
 
+    /// Sends a keep-alive to both ends of a connection.
+    pub(crate) fn probe_ends(&mut self, slot: SlotId, record: &Record, aliases: &Aliases) {
+        for key in [record.flow.client_key(), record.flow.server_key()] {
+            let notice = Notice::new(slot, &key, aliases, record.tcp.keep_alive(key.way.is_from_client()));
+            let id = self.notices.insert(notice, digest_of_ends(&key, aliases, &self.policy));
+            self.notices.order.push_back(id);
+        }
+    }
+
+    /// Whether so many wait that one which can be put off should be.
+    pub(crate) fn has_many_notices(&self) -> bool {
+        self.notices.order.len() >= 1024
+    }
+
     /// For a client that has just been refused because it may have lost a flow.
     pub(crate) fn repeat_refusal(&mut self, slot: SlotId, key: &Key, aliases: &Aliases) {
         if self.notices.repeats.len() < MOST_NOTICES / 4 {

@@ -36,7 +36,7 @@ def is_answered(t: Tier, device: tuple[str, int]) -> bool:
     return False
 
 
-@case("handshake:same-number", "N58", 15, "same-first-number", SLEEPS, fails="had no answer to eight SYNs")
+@case("handshake:same-number", "N58", 15, "same-first-number", SLEEPS)
 def same_number() -> None:
     """A device loses power, and then connects again from the same port and the same initial sequence number."""
     with Tier() as t:
@@ -47,7 +47,7 @@ def same_number() -> None:
         expect(hung == 0, f"{hung} of 5 devices had no answer to eight SYNs")
 
 
-@case("handshake:third-answer", "B16", 8, "third-answer", SLEEPS, fails="the answers that passed")
+@case("handshake:third-answer", "B16", 8, "third-answer", SLEEPS)
 def third_answer() -> None:
     """A stateless server answers each SYN from a new number, and the first two answers are lost beyond the tier."""
     with Tier() as t:

@@ -13,7 +13,6 @@ from rig.verdicts import case, expect, require
 from .linux import FAR, dial, network, reset, socket_on
 
 TCP_REPAIR, TCP_REPAIR_QUEUE, TCP_QUEUE_SEQ, TCP_SEND_QUEUE = 19, 20, 21, 2
-LEFT = "flows have over an hour to go"
 
 
 def listen() -> socket.socket:
@@ -34,10 +33,10 @@ def expect_no_flow_left(t: Nodes, connections: int) -> None:
         still_open = subprocess.check_output(["ss", "-N", host, "-Htn", "state", "established", "state", "close-wait"])
         require(not still_open, f"{host} still has connections")
     left = sum(it["flow"]["expires_in_ms"] > 3_600_000 for it in t.json("flow list --limit 1000")["flows"])
-    expect(left == 0, f"of {connections} connections that both ends have closed, {left} {LEFT}")
+    expect(left == 0, f"of {connections} connections that both ends have closed, {left} flows have over an hour to go")
 
 
-@case("linux:reset-at-fin", "B16", 20, "believed-resets", fails=LEFT)
+@case("linux:reset-at-fin", "B16", 20, "believed-resets")
 def reset_at_fin() -> None:
     """Clients close, and then reset with the number of their FIN, as macOS does. A raw socket sends that reset."""
     with network() as t:
@@ -55,7 +54,7 @@ def reset_at_fin() -> None:
         expect_no_flow_left(t, len(pairs))
 
 
-@case("linux:aborted-uploads", "B16", 25, "believed-resets", fails=LEFT)
+@case("linux:aborted-uploads", "B16", 25, "believed-resets")
 def aborted_uploads() -> None:
     """Clients abort their uploads, on a path that loses a tenth of the segments but for SYNs and resets."""
     rule = "tcp flags & (syn | rst) == 0 numgen random mod 100 < 10 drop"

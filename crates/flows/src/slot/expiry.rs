@@ -24,6 +24,7 @@ impl Slot {
             self.give_up(now_ns, cx);
         }
         self.excuse_backends(now_ns, cx);
+        self.probe_after_resets(now_ns, cx);
         self.lapse(now_ns, cx);
         self.report_draining_ports(cx);
         self.seek_unclean_flows(&cx.policy);

@@ -13,6 +13,9 @@ use crate::table::Place;
 use crate::tcp::{Restart, Segment};
 use crate::{Context, Discard, Lookup};
 
+/// A copy of a SYN reaches the tier no later than this after the rest of its connection.
+const COPIES_COME_WITHIN_NS: u64 = 2_000_000_000;
+
 impl Slot {
     /// Whether the packet is a new SYN, and the record's own was never answered. Then there is no connection to keep.
     pub(super) fn is_superseded(&self, place: Place, lookup: &Lookup, payload: &[u8]) -> bool {
@@ -31,13 +34,31 @@ impl Slot {
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<(), Discard> {
-        let Record { flow, tcp, .. } = self.table.get(place);
-        if lookup.key.way.is_from_client() && tcp.has_taken_sham_answer(segment) {
+        let from_client = lookup.key.way.is_from_client();
+        if !from_client && self.table.get(place).tcp.accepts_old_number(segment) {
+            self.table.update(place, |record| record.tcp.doubt_old_number());
+        }
+        let record @ Record { flow, tcp, .. } = self.table.get(place);
+        if from_client && tcp.has_taken_sham_answer(segment) {
             // That connection has no server, so it is reset. The next one has the port.
             self.remove(place, now_ns, cx);
             return Err(Discard::NoFlow);
         }
-        let Some(restart) = tcp.restart(lookup.key.way.is_from_client(), segment) else { return Ok(()) };
+        let Some(restart) = tcp.restart(from_client, segment) else {
+            // A backend that takes no new connections may be dead, and then no answer will show that this is no copy. But a
+            // copy has reached the tier before its connection fell silent.
+            let renewed_ns = || {
+                record.deadline.as_ns().saturating_sub(record.lifetime_ns(Protocol::Tcp, &cx.policy.waits))
+            };
+            if from_client
+                && tcp.repeats_old_number(segment)
+                && !cx.policy.would_choose(flow, self.aliases())
+                && cx.earliest_ns(now_ns) >= renewed_ns() + COPIES_COME_WITHIN_NS
+            {
+                self.table.update(place, |record| record.tcp.doubt_old_number());
+            }
+            return Ok(());
+        };
         let may_succeed = cx.policy.would_choose(flow, self.aliases());
         let may_share = tcp.has_asked_in_vain() && may_succeed && !self.quarantine.wants_proof(now_ns);
         match restart {

@@ -52,6 +52,10 @@ impl Slot {
         self.table
             .update(place, |record| track(record, way, segment, now_ns, &cx.policy.waits))
             .map_err(|why| self.prompt_after_old_answer(place, lookup, segment, why, cx))?;
+        let Record { flow, tcp, .. } = self.table.get(place);
+        if tcp.is_doubtful_reset(way.is_from_client(), segment) {
+            self.doubted_resets.note(flow.client_key(), now_ns, cx);
+        }
         if let Some(deadline) = answer_by {
             self.table.update(place, |record| {
                 record.tcp.note_retransmission();

@@ -555,6 +555,41 @@ fn a_client_that_always_begins_with_the_same_number_connects_again_after_a_close
     assert_eq!(tier.maps(&tcp(TENANT, SERVER, ACK, 101, NEW + 1)), port);
 }
 
+/// It has lost power, and its server has closed and forgotten the connection.
+#[test]
+fn and_after_a_connection_that_it_never_closed() {
+    let (mut tier, syn) = (Tier::new(&config(1)), tcp(TENANT, SERVER, SYN, 1000, 0));
+    let port = connect(&mut tier, 1000, 5000);
+    tier.forwards(Outside, &tcp(SERVER, port, FIN_ACK, 5001, 1001), Tenants);
+    tier.maps(&syn);
+    let number = challenged(&mut tier, Outside, &tcp(SERVER, port, SYN_ACK, NEW, 1001));
+    tier.forwards(Outside, &tcp(SERVER, port, RST, number, 0), Tenants);
+    assert_eq!(connect(&mut tier, 1000, NEW), port);
+}
+
+#[test]
+fn such_a_client_connects_though_neither_end_hears_its_challenge() {
+    let mut tier = Tier::new(&config(1));
+    let port = connect(&mut tier, 1000, 5000);
+    assert_eq!(insist(&mut tier, port, 1000, NEW), Some(3));
+}
+
+#[test]
+fn such_a_client_avoids_a_backend_that_is_down() {
+    let ((mut tier, down), syn) = (established_and_down(), tcp(CLIENT, VIP, SYN, 1000, 0));
+    tier.balances(&packet(CLIENT, VIP, segment(ACK, 1001, 5001), b"hello"));
+    tier.forwards(Backends, &tcp(down, CLIENT, ACK, 5001, 1006), Outside);
+    tier.wait(SECOND * 3);
+    // These have waited in a switch.
+    tier.cx.age = SECOND * 3;
+    assert_eq!([tier.balances(&syn), tier.balances(&syn)], [down; 2]);
+    tier.cx.age = Duration::ZERO;
+    assert_eq!(tier.balances(&syn), down);
+    let number = challenged(&mut tier, Outside, &syn);
+    tier.balances(&tcp(CLIENT, VIP, RST, number, 0));
+    assert_ne!(tier.balances(&syn), down);
+}
+
 #[test]
 fn a_copy_of_a_syn_that_was_refused_may_still_be_accepted() {
     let mut tier = Tier::new(&config(1));
