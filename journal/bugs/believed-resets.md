@@ -29,4 +29,5 @@ The list of flows to probe does not move with its slot. A flow whose slot moves 
 ## Tests
 - `a_flow_closes_after_an_inexact_reset_that_linux_has_believed` in `crates/flows/tests/slot/tcp.rs`
 - `guessed_resets_draw_three_probes_however_many_they_are_and_shorten_nothing` in `crates/flows/tests/slot/tcp.rs`
+- `only_a_reset_earns_keep_alives_and_only_three` in `crates/lab/src/traffic/tests/prompts.rs`, for the runner's checker
 - The cases `linux:aborted-uploads` and `linux:reset-at-fin` in `tools/promises/cases/linux_resets.py`

@@ -17,8 +17,16 @@ pub struct Prompt {
     acknowledged: u32,
 }
 
-impl Prompt {
-    /// None unless it is an intact, bare ACK whose number says nothing of the server's.
+/// An intact ACK with no data, no options and no other flag.
+pub struct BareAck {
+    pub source: SocketAddrV4,
+    pub destination: SocketAddrV4,
+    pub sequence: u32,
+    pub acknowledged: u32,
+    pub window: u16,
+}
+
+impl BareAck {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let parsed = PacketHeaders::from_ip_slice(bytes).ok()?;
         let (ip, _) = parsed.net.as_ref()?.ipv4_ref()?;
@@ -27,15 +35,23 @@ impl Prompt {
             ack: true,
             acknowledgment_number: tcp.acknowledgment_number,
             checksum: tcp.checksum,
-            ..TcpHeader::new(tcp.source_port, tcp.destination_port, u32::MAX, 0)
+            ..TcpHeader::new(tcp.source_port, tcp.destination_port, tcp.sequence_number, tcp.window_size)
         };
         let is_intact = same_checksum(bare.calc_checksum_ipv4(ip, &[]).ok()?, tcp.checksum)
             && same_checksum(ip.calc_header_checksum(), ip.header_checksum);
         (*tcp == bare && parsed.payload.slice().is_empty() && is_intact).then(|| Self {
-            client: SocketAddrV4::new(ip.destination.into(), tcp.destination_port),
-            server: SocketAddrV4::new(ip.source.into(), tcp.source_port),
+            source: SocketAddrV4::new(ip.source.into(), tcp.source_port),
+            destination: SocketAddrV4::new(ip.destination.into(), tcp.destination_port),
+            sequence: tcp.sequence_number,
             acknowledged: tcp.acknowledgment_number,
+            window: tcp.window_size,
         })
+    }
+
+    /// None unless its number says nothing of the server's.
+    pub fn as_prompt(&self) -> Option<Prompt> {
+        let &Self { source: server, destination: client, acknowledged, .. } = self;
+        ((self.sequence, self.window) == (u32::MAX, 0)).then_some(Prompt { client, server, acknowledged })
     }
 }
 

@@ -87,3 +87,30 @@ fn so_is_one_for_a_syn_that_its_server_takes() {
     bench.run_ms(100);
     assert_eq!(super::found(&bench.finish()), [(Corrupted, 1)]);
 }
+
+/// How many packets are found corrupted if the sender of the first reset, or else of the first data, gets so many keep-alives.
+fn with_keep_alives(after_reset: bool, count: usize) -> u64 {
+    let (mut bench, (done, was_done)) = (Bench::new(|_| {}).start(), std::sync::mpsc::channel());
+    let mut done = Some(done);
+    bench.defect = Box::new(move |transit: Transit| {
+        let input = &transit.input;
+        let is_meant =
+            input.tcp().is_some_and(|tcp| if after_reset { tcp.rst } else { !input.payload.is_empty() });
+        let Some(done) = done.take_if(|_| is_meant) else { return sound(transit) };
+        done.send(()).unwrap();
+        let keep_alive =
+            with_header(prompt_for(input), |tcp| (tcp.sequence_number, tcp.window_size) = (7, 0xFF00));
+        [sound(transit), vec![keep_alive; count].concat()].concat()
+    });
+    bench.run_ms(1000);
+    was_done.try_recv().expect("no such packet was sent");
+    bench.finish().findings.count(Corrupted)
+}
+
+#[test]
+fn only_a_reset_earns_keep_alives_and_only_three() {
+    assert_eq!(
+        [(true, 3), (true, 4), (false, 1)].map(|(reset, count)| with_keep_alives(reset, count)),
+        [0, 1, 1]
+    );
+}
