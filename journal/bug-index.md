@@ -273,7 +273,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## NAT and TCP tracking
 
 - [backend-stream](bugs/backend-stream.md): a backend's stream passed under another VIP's address
-- [believed-resets](bugs/believed-resets.md) (**open**): connections that Linux has reset keep their flows for two hours
+- [believed-resets](bugs/believed-resets.md): connections that Linux has reset keep their flows for two hours
 - [blind-reset](bugs/blind-reset.md) (**open**): someone who could not see an idle connection could end it
 - [dear-early-reuse](bugs/dear-early-reuse.md): one tenant's SYNs to a worn-out server overload a worker
 - [dear-one-source-port](bugs/dear-one-source-port.md): a scan from one source port made each of its packets read thousands of records
@@ -304,19 +304,19 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [renumbered-hairpin-listener](bugs/renumbered-hairpin-listener.md) (**open**): a tenant that listens to a VIP under another port is not told of a death
 - [renumbered-listener](bugs/renumbered-listener.md): a listener whose backend was shown another port was never told of a death
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
-- [retired-addresses-slow](bugs/retired-addresses-slow.md) (**open**): a large pool with many retired addresses makes new flows expensive
+- [retired-addresses-slow](bugs/retired-addresses-slow.md): a large pool with many retired addresses makes new flows expensive
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
 - [returned-switch-holds-dns](bugs/returned-switch-holds-dns.md): a switch that came back kept lookups out for UDP's timeout
 - [reuse-hangs](bugs/reuse-hangs.md): short connections hang on a port that their server has in TIME-WAIT
 - [reused-port](bugs/reused-port.md): a busy connection was reset if it reused a port about 274 s after the last
 - [router-hold](bugs/router-hold.md) (**limit**): a silent switch costs new flows until the router has left it
-- [same-first-number](bugs/same-first-number.md) (**open**): a device that reconnects from the same port and sequence number hangs for two hours
+- [same-first-number](bugs/same-first-number.md): a device that reconnects from the same port and sequence number hangs for two hours
 - [same-mac](bugs/same-mac.md): a range's new holder with the same MAC address got the old holder's flows
 - [shed-drain](bugs/shed-drain.md): an overload reset the connections of a draining backend that answered everything
 - [stale-notice](bugs/stale-notice.md): the error for an ended flow came after the next flow between its ends had begun
 - [steered-handshake](bugs/steered-handshake.md) (**open**): a retransmitted SYN went to another backend
 - [stray-syn-ack](bugs/stray-syn-ack.md): one stray SYN-ACK in 255 passed for the answer to a client's new SYN
-- [third-answer](bugs/third-answer.md) (**open**): only a server's first two different SYN-ACKs pass
+- [third-answer](bugs/third-answer.md): only a server's first two different SYN-ACKs pass
 - [two-syn-acks](bugs/two-syn-acks.md): a client that acknowledged the first of two different SYN-ACKs was reset
 - [unanswered-strays](bugs/unanswered-strays.md): a ping to the tier, a tenant's echo reply and GRE got no answer
 - [unheard-challenge](bugs/unheard-challenge.md) (**open**): a port could not be used again if both ends lost its connection and neither heard a challenge
@@ -360,7 +360,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [spoilt-health-check](bugs/spoilt-health-check.md): one route spoils the health check of another
 - [squatted-ports](bugs/squatted-ports.md): any user of an instance's host can make it drop accepted packets
 - [throttled-next-hop](bugs/throttled-next-hop.md): a next hop that answered no pings could not use all of its link
-- [too-big-unlimited](bugs/too-big-unlimited.md) (**open**): errors about packets that are too big have no limit on their rate
+- [too-big-unlimited](bugs/too-big-unlimited.md): errors about packets that are too big have no limit on their rate
 - [unanswered-release](bugs/unanswered-release.md) (**open**): a path that stalls, or is far, is reordered at the next hop
 - [uncounted-release](bugs/uncounted-release.md): the log may call a move confirmed that was not
 - [unheard-leave](bugs/unheard-leave.md): a source leaves before its destination has heard that a wait is over
@@ -642,7 +642,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [small-mss](bugs/small-mss.md) (**open**): segments are larger than their receiver's MSS
 - [smuggled-vni](bugs/smuggled-vni.md): a tenant could send as another, and read another's packets
 - [synproxy-check](bugs/synproxy-check.md): a backend behind a SYN proxy failed every HTTP check
-- [two-routers-fragments](bugs/two-routers-fragments.md) (**open**): fragments that come by two outside routers are never joined
+- [two-routers-fragments](bugs/two-routers-fragments.md): fragments that come by two outside routers are never joined
 - [unchecked-joins](bugs/unchecked-joins.md): three kinds of joined packet were never checked, and could carry another tenant's bytes
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
 - [xdp-shared-filter](bugs/xdp-shared-filter.md): AF_XDP bypassed filters that it should have given way to
