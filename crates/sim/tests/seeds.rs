@@ -266,12 +266,7 @@ fn a_tenant_that_is_folded_onto_a_few_slots_keeps_every_promise() {
         Wider::Queries.seeds() + Wider::ReusedPorts.seeds(),
         Wider::Ipv6.seeds() + LOPSIDED_FROM,
     ] {
-        let mut failures = survey(kind + others..kind + others + 100, None, threads()).failures;
-        // This one has met journal/bugs/stretched-round.md, and may break nothing else.
-        failures.retain(|&seed, it| {
-            (seed, &*it.what) != (10245500500000000018, "switch 0 has stopped being ready")
-        });
-        assert_eq!(failures, [].into());
+        assert_eq!(survey(kind + others..kind + others + 100, None, threads()).failures, [].into());
     }
 }
 

@@ -27,6 +27,8 @@ pub struct Round {
     /// When the next step is due.
     pub step_at: Time,
     reference: Option<Reference>,
+    /// The fewest switches that there have been since all were last asked at once.
+    fewest_switches: usize,
 }
 
 /// A reading of the clock that gives the phase.
@@ -58,6 +60,13 @@ impl Round {
         self.step_at =
             now + reference.map_or(length, |it| it.adjust(now, length, next_phase, timing.lease_round()));
         debug_assert!((length / 2..=length + length / 16).contains(&(self.step_at - now)));
+        // A step that was shared among fewer switches took longer, so the round that has it would end late.
+        if self.fewest_switches > 0 && switches > self.fewest_switches + self.fewest_switches / 8 {
+            self.fewest_switches = switches;
+            return all().collect();
+        }
+        self.fewest_switches =
+            if self.fewest_switches == 0 { directory.len() } else { self.fewest_switches.min(switches) };
         step
     }
 }
@@ -124,9 +133,7 @@ mod tests {
         assert!((1..500).step_by(37).all(|start_ms| last_requests(start_ms) == last_requests(0)));
     }
 
-    // Known issue: journal/bugs/stretched-round.md
     #[test]
-    #[should_panic(expected = "its last answer no longer counts")]
     fn switches_that_join_do_not_put_off_the_next_request_to_another() {
         let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
         let (timing, mut directory, mut round) =
@@ -143,7 +150,7 @@ mod tests {
         round.step(Time::ZERO, &timing, &directory);
         (1..3).for_each(|id| join(&mut directory, id));
         let mut now = round.step_at;
-        while round.step(now, &timing, &directory) != [SwitchId(0)] {
+        while !round.step(now, &timing, &directory).contains(&SwitchId(0)) {
             now = round.step_at;
         }
         let counts_for = timing.lease_round() + timing.report() / 2;
