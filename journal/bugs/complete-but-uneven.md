@@ -20,7 +20,7 @@ The rule of [complete-with-dead-instance](complete-with-dead-instance.md) now co
 The probe then ended four scales of four evenly, two of them after aborted moves. Without the fix one of four was uneven, so that is weak evidence.
 
 ## Cost
-If a firewall begins to ignore an instance in the middle of an operation, that operation is reported as complete up to four seconds later. A stall that lasts longer than that can still leave the load uneven, until `ferry rebalance`.
+If a firewall begins to ignore an instance in the middle of an operation, that operation is reported as complete up to four seconds later. A stall that lasts longer than that is [stalled-scale-uneven](stalled-scale-uneven.md).
 
 ## Tests
 `a_scale_waits_only_a_while_for_an_instance_that_has_lost_a_next_hop` in `crates/sim/tests/races/size/destinations.rs` fails without the fix.

@@ -16,7 +16,7 @@ use ferry_wire::{Owner, Time};
 
 use super::autoscale::Autoscaler;
 use super::context::LeaderContext;
-use crate::coordinator::plan::choice::Proposal;
+use crate::coordinator::plan::choice::{Leeway, Proposal};
 use crate::coordinator::plan::fleet::Fleet;
 use crate::coordinator::state::wanted::Wanted;
 use crate::coordinator::state::{CANCELLED, ClusterState};
@@ -48,6 +48,8 @@ pub struct Reconciler {
     checked: OperationId,
     /// The last that ended while an instance that serves was not heard, and so could not be given its share.
     hindered: OperationId,
+    /// The last that denied an instance its share, and has been made up for.
+    evened: OperationId,
     /// Since when an instance that serves has been cut off.
     cut_off_since: Option<Time>,
     /// Since when one has needed a drain because its NAT log has stalled.
@@ -76,6 +78,9 @@ impl Reconciler {
         let (why, is_needed) = match self.difference(now, size, wanted, &fleet) {
             Some(why) => (why, Need::Always),
             None if cluster.running().is_some() || size != cluster.serving() => return None,
+            None if idle_for >= CONFIRM_FOR && self.take_uneven(&fleet) => {
+                ("an instance can now take the share that it lacks".into(), Need::IfAnythingMoves)
+            }
             None if idle_for >= CONFIRM_FOR && self.take_unchecked(&fleet) => {
                 ("the last operation left the tier unbalanced".into(), Need::IfLopsided)
             }
@@ -146,6 +151,20 @@ impl Reconciler {
                 (size < serving || is_draining).then(|| wanted.why.clone())
             }
         }
+    }
+
+    /// True once for an operation that was complete but for an instance's share, as soon as all that serve may take slots.
+    fn take_uneven(&mut self, fleet: &Fleet) -> bool {
+        let Some(last) = fleet.cluster.operations.back() else { return false };
+        let objections = || fleet.objections(Leeway { unreached: true, ..Leeway::default() });
+        let is_due = last.id != self.evened
+            && last.outcome == Some(Outcome::Complete)
+            && last.reason.is_some()
+            && !objections().into_keys().any(|id| fleet.cluster.serves(id));
+        if is_due {
+            (self.evened, self.checked) = (last.id, last.id);
+        }
+        is_due
     }
 
     /// True once for each operation that may have left the tier unbalanced: it gave up, it was hindered, or it was

@@ -256,3 +256,18 @@ fn a_scale_waits_only_a_while_for_an_instance_that_has_lost_a_next_hop() {
     assert_eq!(script.wait(s(3)).outcome(), Some(Outcome::Complete));
     assert!(shares(&script)[5] < 256);
 }
+
+#[test]
+fn a_scale_that_a_long_stall_leaves_uneven_says_so_and_is_made_up_for() {
+    let mut script = half_grown();
+    let at = script.world.nodes.iter().position(|node| worker(5) == node.id.into()).unwrap();
+    script.now(&CONTROL_PLANE[3..], Harm::Freeze, ms(900));
+    let delay = std::mem::replace(&mut script.world.nodes[at].paths[1].delay, s(10));
+    script.wait(s(8));
+    let scale =
+        script.world.cluster().operations.iter().find(|it| it.goal == Goal::Scale(6)).unwrap().clone();
+    assert!(scale.reason.is_some_and(|it| it.contains("instance 5 could take no more slots")));
+    assert!(shares(&script)[5] < 256);
+    script.world.nodes[at].paths[1].delay = delay;
+    assert_eq!(shares(script.wait(s(20))), [256; 6]);
+}
