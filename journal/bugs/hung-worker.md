@@ -1,14 +1,8 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D65", "N63"]
-harm = "outage"
-summary = "If one worker of an instance hangs, SIGTERM does not end that instance, and a key rotation cannot finish."
-when = "One worker's thread hangs, and the instance's others go on."
-effect = "The instance drains on SIGTERM but does not exit, and a rotation waits for it. `ferry forget --instance` is accepted though the worker could wake."
-remedy = "Drain the instance, and then kill it."
+status = "mended"
 mechanism = "Commands, the API and upkeep"
 +++
+
 # hung-worker: one hung worker keeps its instance from exiting, and stops a key rotation
 
 ## How it showed
@@ -18,8 +12,12 @@ An independent test at 2c715550 stopped one of an instance's two workers, which 
 ## Cause
 The exit and the rotation each wait for every worker of a process, whether or not it has been fenced. This is from reading.
 
-## A fix to try
-Leave a fenced worker out of both. Refuse to forget an instance whose process is heard.
+## Fix
+- The process exits once its other workers have left, if the table that let one of them go gives the instance no slot, and the rest have stood still for five seconds. A hung worker that may have flows is still waited for.
+- A rotation goes by the workers that are members. The status lists the others as `absent_workers`.
+- `ferry forget --instance` is refused while the fenced worker's process has another worker in the table.
 
 ## Tests
-- Expected to fail: the case `hung-worker` in `tools/promises/cases/hung_worker.py`
+- `only_a_hung_worker_that_has_no_flows_is_not_waited_for` in `crates/node/src/instance/exit.rs`
+- `an_instance_is_not_forgotten_while_the_process_of_its_failed_worker_runs` in `crates/protocol/tests/rules/upkeep.rs`
+- The case `hung-worker` in `tools/promises/cases/hung_worker.py`

@@ -556,6 +556,9 @@ pub struct InstanceStatus {
     /// A number that each process draws as it starts. One that is fenced keeps it, under a new incarnation.
     pub process: u32,
     pub workers: u16,
+    /// The threads of its process that are not among those, because they have been failed over or have yet to join.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub absent_workers: Vec<u16>,
     pub reachable: bool,
     /// The leader hears it, and yet it could not carry a flow.
     pub cut_off: Option<CutOff>,

@@ -39,6 +39,16 @@ impl RoutingTable {
         running.map(|it| it.worker.instance()).collect()
     }
 
+    /// Whether such a worker is a thread of a process that still has a member.
+    pub fn may_wake_beside_a_member(&self, instance: InstanceId) -> bool {
+        let running = self
+            .fenced_workers
+            .iter()
+            .filter(|it| it.stopped_in.is_none() && it.worker.instance() == instance);
+        let mut members = self.workers().filter(|(it, _)| it.worker.instance() == instance);
+        members.any(|(_, member)| running.clone().any(|it| it.process == member.applicant.process))
+    }
+
     /// The order in which each of those handed out each of its slots' ports.
     pub(crate) fn orders_that_may_wake(&self) -> BTreeSet<(SlotId, u8)> {
         let running = self.fenced_workers.iter().filter(|it| it.stopped_in.is_none());

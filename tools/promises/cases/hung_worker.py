@@ -18,14 +18,16 @@ def hang(pid: int, name: str) -> None:
     os.waitpid(thread, WAIT_FOR_THREADS)
 
 
-@case("hung-worker", "D65 N63", 65, "hung-worker", SLEEPS, fails="beside a hung worker")
+@case("hung-worker", "D65 N63", 65, "hung-worker", SLEEPS)
 def hung_worker() -> None:
     """The operator then rotates the keys, and stops that instance."""
     with Tier(instances=3, spares=0, workers=2) as t:
         flows = t.connect(range(1, 401))
         hang(t.pids["instance-2"], "worker 2.0")
         require(eventually(lambda: t.alive(flows) < 400 and len(t.syn(range(1001, 1201))) == 200), "no failover")
-        code, said = t.ferry("keys rotate --wait 10s --skip instance-2")
+        code, said = t.ferry("forget --instance 2")
+        expect(code == 2, f"forgetting the running instance exits with {code}: {said[-200:]}", "D65")
+        code, said = t.ferry("keys rotate --wait 10s")
         expect(code == 0, f"beside a hung worker a rotation exits with {code}: {said[-200:]}", "N63")
         t.signal("TERM", "instance-2")
         has_exited = eventually(lambda: not t.is_alive("instance-2"), 30)

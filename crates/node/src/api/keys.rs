@@ -1,6 +1,6 @@
 //! Which keys each node has. Switches and workers report to every coordinator. Coordinators and log members are asked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,15 +55,21 @@ impl KeySources {
         keys::problems(&reports, rustls::pki_types::UnixTime::now().as_secs())
     }
 
-    /// An instance has got as far as its slowest worker, and is silent if any of them is.
+    /// An instance has got as far as its slowest worker, and is silent if any of them is. One that is no member has no flows to
+    /// lose, and may be hung. It takes up the files that its process has when it next runs.
     fn of_members(&self, status: &Status) -> BTreeMap<NodeName, Option<KeyReport>> {
         let roster = self.roster.lock().clone();
         let switches = status.switches.iter().map(|switch| NodeId::Switch(switch.id));
-        let workers = status.instances.iter().flat_map(|instance| {
-            (0..instance.workers).map(|thread| NodeId::Worker(WorkerId::new(instance.id, thread)))
+        let workers = status.instances.iter().flat_map(|it| {
+            let threads = 0..it.workers + it.absent_workers.len() as u16;
+            threads.map(|thread| NodeId::Worker(WorkerId::new(it.id, thread)))
         });
+        let absent = status.instances.iter().flat_map(|it| {
+            it.absent_workers.iter().map(|&thread| NodeId::Worker(WorkerId::new(it.id, thread)))
+        });
+        let absent = BTreeSet::from_iter(absent);
         let mut reports = BTreeMap::<NodeName, Vec<_>>::new();
-        for node in switches.chain(workers).chain(roster.keys().copied()) {
+        for node in switches.chain(workers).chain(roster.keys().copied()).filter(|it| !absent.contains(it)) {
             reports.entry(node.into()).or_default().push(roster.get(&node).map(Arc::as_ref));
         }
         let progress =

@@ -1,10 +1,10 @@
 //! A worker that has been asked to exit. It asks the leader, and works as ever until it has left the table.
 
-use ferry_wire::Time;
 use ferry_wire::datagram::Header;
 use ferry_wire::event::Event;
 use ferry_wire::message::{Delay, News};
 use ferry_wire::table::Version;
+use ferry_wire::{NodeId, Owner, Time, WorkerId};
 
 use super::Worker;
 
@@ -28,6 +28,15 @@ impl Worker {
     /// Whether it was asked to leave and can now exit, at no cost to any flow.
     pub fn has_left(&self) -> bool {
         self.leaving.is_some() && self.state.is_none()
+    }
+
+    /// Whether it has left, and the table that let it go gives no slot to another member of its instance.
+    pub fn has_left_an_empty_instance(&self, me: WorkerId) -> bool {
+        let table = self.membership.table();
+        let is_sibling = |it: Owner| it.worker.instance() == me.instance() && table.member(it).is_some();
+        self.has_left()
+            && !table.members.contains_key(&NodeId::Worker(me))
+            && !table.placements().any(|(_, it)| is_sibling(it.owner))
     }
 
     pub(super) fn handle_delay(&mut self, now: Time, delay: Delay) {

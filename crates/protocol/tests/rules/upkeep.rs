@@ -8,7 +8,7 @@ use ferry_wire::config::{Backend, BackendState, Vip};
 use ferry_wire::log::{Abort, Head, Record, Reply, Request, Snapshot};
 use ferry_wire::message::{Message, News, Order, Progress, Report};
 use ferry_wire::removal::Removal;
-use ferry_wire::table::{Change, RoutingTable, Version};
+use ferry_wire::table::{Applicant, Change, RoutingTable, Version};
 use ferry_wire::tenant::{Tenant, TenantEdit, TenantRoute};
 use ferry_wire::{Config, ConfigFile, CoordinatorId, NodeId, Side, SwitchId, WorkerId, encode};
 
@@ -427,6 +427,22 @@ fn an_instance_that_is_forgotten_is_no_longer_said_to_have_failed() {
             status.problems.iter().any(|it| it.message.contains("has not come back"))
         });
         assert_eq!(is_said, [true, false]);
+    }
+}
+
+#[test]
+fn an_instance_is_not_forgotten_while_the_process_of_its_failed_worker_runs() {
+    for (process, is_refused) in [(0, true), (1, false)] {
+        let mut tier = Tier::new("");
+        let applicant = Applicant { process, threads: 2, address: address(2), ..applicant(0) };
+        tier.log(Record::Joined { node: NodeId::Worker(WorkerId::new(A.instance(), 1)), applicant });
+        tier.log(Record::Fenced { owner: tier.owner(A) });
+        let answer = Bench::new(tier).ask(api::Request::ForgetInstance { instance: A.instance(), key: None });
+        match answer {
+            Response::Rejected(why) => assert!(is_refused && why.contains("may wake"), "{why}"),
+            Response::Status(status) => assert!(!is_refused && status.instances[0].absent_workers == [0]),
+            other => panic!("{other:?}"),
+        }
     }
 }
 

@@ -72,6 +72,11 @@ fn cancel(cluster: &ClusterState) -> Decision {
 
 /// A process that has since joined under its id is not the one that is meant.
 fn forget_instance(cluster: &ClusterState, instance: InstanceId) -> Decision {
+    if cluster.table.may_wake_beside_a_member(instance) {
+        return Err(format!(
+            "instance {instance} is running, and its failed worker may wake; stop it, and then try again"
+        ));
+    }
     let may_wake = cluster.table.instances_that_may_wake().contains(&instance);
     let mut records = Vec::from_iter(may_wake.then_some(Record::FencedNews(FencedNews::Stopped(instance))));
     if !cluster.table.workers().any(|(owner, _)| owner.worker.instance() == instance) {
