@@ -11,7 +11,7 @@ A review of the fix for [drain-ends-early](drain-ends-early.md) found that this 
 The deadline is a time of day, and a new leader compares it with its own clock.
 
 ## Fix
-While a drain has a deadline, the leader writes the time of day by which it judges that into the log's head. A new leader works out what is left from that time, plus the time since it read it, unless its own clock shows less.
+While a drain has a deadline, the leader writes the time of day by which it judges that into the log's head. A new leader works out what is left from that time, plus the time since it read it.
 The head of format 7 has no such field. There a follower goes by the last batch that it saw arrive.
 
 ## Cost

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = []
-harm = "ended flows"
-summary = "A revoked instance that is filled just after step 2 of a rotation is cut off with its flows."
-when = "A revoked instance still runs, and gets slots after step 2 has been written and before its files have been copied."
-effect = "Its connections end."
-remedy = "Stop an instance before you revoke it, or copy the files of step 2 at once."
+status = "mended"
 +++
 
 # revoked-filled-late: a revoked instance can be filled just before its keys are cut off
@@ -18,7 +11,11 @@ It is what [revoked-is-filled](revoked-is-filled.md) leaves. The test below show
 Only the key directory knows of a revocation. `ferry keys` checks before each step, but does not run while an operator copies that step's files.
 
 ## Fix
-None has been tried. The log would have to record the revocation, so that the leader gives that instance no slots.
+The log need not record the revocation. Every node already tells the coordinators which keys it trusts, and a revoked one never gets those of step 1. So an instance that lacks the generation which most nodes trust is given no slots,
+whether it was revoked, skipped or only missed. `--force` and an instance that is exiting override that, and it inherits only if no sounder instance can.
+
+## Cost
+While the files of step 1 have reached most nodes and not all, the tier does not grow onto the others.
 
 ## Tests
-- `nor_is_it_filled_once_the_files_that_cut_it_off_have_been_written` in `crates/ferry/tests/commands/watching/keys.rs`, expected to fail
+- `nor_is_it_filled_once_the_files_that_cut_it_off_have_been_written` in `crates/ferry/tests/commands/watching/keys.rs`

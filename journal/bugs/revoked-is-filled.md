@@ -13,7 +13,7 @@ The check that a revoked node carries no traffic ran only once, as the revocatio
 ## Fix
 The check runs just before each step, until the node is cut off. `--force` is remembered in `authority.json`, and `ferry keys rotate` takes it too.
 
-The coordinators still do not know of a revocation. An instance that is filled after step 2 has been written, and before its files have been copied, is cut off with its flows.
+An instance that is filled after step 2 has been written is [revoked-filled-late](revoked-filled-late.md).
 
 ## Cost
 A rotation can stop midway and ask for a drain.

@@ -15,7 +15,7 @@ def leader(t: Tier) -> str:
     return f"coordinator-{t.json('status')['leader']}"
 
 
-@case("leader:slow-clock", "N32", 50, "slow-clock-keeps-drain", SLEEPS, fails="20 s after its deadline")
+@case("leader:slow-clock", "N32", 50, "slow-clock-keeps-drain", SLEEPS)
 def slow_clock() -> None:
     """During a drain of 15 s, a coordinator whose clock is an hour behind leads for some seconds."""
     with Tier(instances=1, spares=0) as t:

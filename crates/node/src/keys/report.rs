@@ -1,16 +1,16 @@
 //! Which keys each node has, as the nodes tell the coordinators and the API tells an operator.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
-use ferry_wire::NodeId;
 use ferry_wire::problems::{Problem, Severity};
+use ferry_wire::{InstanceId, NodeId};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Contents, NodeName};
+use super::{Contents, NodeName, Role};
 
 const DAY_S: u64 = 24 * 60 * 60;
 /// `deploy/alerts.yml` has the same two.
@@ -86,6 +86,20 @@ pub struct NodeKeys {
 
 /// The last report of each switch and worker that is connected to this coordinator.
 pub type Roster = Arc<Mutex<BTreeMap<NodeId, Arc<KeyReport>>>>;
+
+/// The instances that do not trust the generation which most nodes have been given. The next step would cut them off.
+pub(crate) fn left_behind(roster: &Roster) -> BTreeSet<InstanceId> {
+    let mut newest = BTreeMap::<NodeName, u32>::new();
+    for (&node, report) in &*roster.lock() {
+        let known = newest.entry(node.into()).or_default();
+        *known = report.stage.trusts.iter().map(|it| it.number).fold(*known, u32::max);
+    }
+    let mut generations = Vec::from_iter(newest.values().copied());
+    generations.sort_unstable();
+    let of_most = generations.get(generations.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    newest.retain(|name, generation| name.role == Role::Instance && *generation < of_most);
+    newest.into_keys().map(|name| InstanceId(name.id)).collect()
+}
 
 /// What `ferry status` should say of these nodes' keys.
 pub(crate) fn problems(reports: &[(NodeName, Arc<KeyReport>)], now_unix_s: u64) -> Vec<Problem> {

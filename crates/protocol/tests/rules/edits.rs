@@ -374,6 +374,20 @@ fn a_drain_ends_on_time_although_its_leader_changes_every_second() {
 }
 
 #[test]
+fn a_leader_with_a_slow_clock_does_not_put_off_a_drain_for_the_next() {
+    for slow_leaders in [1, 4] {
+        let mut head = log::Head::default();
+        let ended = [0, 1, 2, 3, 4, 5].map(|second| {
+            let (hour, has_ended) = (u64::from(!(1..=slow_leaders).contains(&second)), &mut false);
+            let coordinator = coordinator_at((hour * 3600 + second) * 1_000_000);
+            (head, *has_ended) = lead_during_drain(coordinator, head, "01:00:03");
+            *has_ended
+        });
+        assert!(matches!(ended, [false, false, _, _, _, true]), "{ended:?}");
+    }
+}
+
+#[test]
 fn a_drain_does_not_end_early_under_a_new_leader_whose_clock_has_been_set_right() {
     assert_a_new_leader_lets_a_drain_go_on(true);
 }

@@ -221,9 +221,7 @@ fn a_revoked_instance_that_has_been_filled_again_is_not_cut_off_without_force() 
     assert!(fleet.ok("keys rotate --force").contains("Step 2 of 3"));
 }
 
-// Known issue: journal/bugs/revoked-filled-late.md
 #[test]
-#[should_panic(expected = "it is given slots just before it is cut off")]
 fn nor_is_it_filled_once_the_files_that_cut_it_off_have_been_written() {
     let fleet = Fleet::start(|fleet| _ = fleet.shell.ok("keys keys --hosts 127.40.0.1"));
     for line in ["drain 1", "keys revoke instance-1"] {

@@ -2,7 +2,7 @@
 //!
 //! A deadline is a time of day, so that it outlasts its leader. But a clock may be set forward, and a connection cannot be
 //! brought back. So the time that was left when this leader first saw the deadline must have passed too.
-//! A new leader works that time out by its predecessor's clock, if its own is ahead.
+//! Each leader hands that time on to the next, whatever their own clocks say.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -36,14 +36,13 @@ impl Drains {
         self.earliest = backends.filter_map(|it| it.drain_until).map(with_earliest).collect();
     }
 
-    /// The latest time of day by which no drain would end earlier than it does under this leader. None if there is no drain.
-    pub fn clock_us(&self, now: Time, unix_us: u64) -> Option<u64> {
-        let by_drain = |(deadline, &earliest): (&SystemTime, &Time)| {
-            let running = deadline.duration_since(UNIX_EPOCH).ok().filter(|_| now < earliest);
-            let clock = running.and_then(|it| it.saturating_sub(earliest - now).as_micros().try_into().ok());
-            unix_us.min(clock.unwrap_or(u64::MAX))
-        };
-        self.earliest.iter().map(by_drain).min()
+    /// The time of day at which the drains would have as long left as they have now, for the next leader. None if there is no drain.
+    pub fn clock_us(&self, now: Time) -> Option<u64> {
+        let running = self.earliest.iter().filter(|&(_, &earliest)| now < earliest);
+        let by_running = running.map(|(deadline, &earliest)| {
+            unix_us(*deadline).saturating_sub((earliest - now).as_micros() as u64)
+        });
+        by_running.min().or(self.earliest.keys().last().copied().map(unix_us))
     }
 
     /// The change of configuration that makes the backends gone whose deadlines have passed, if any have.
@@ -69,6 +68,10 @@ impl Drains {
         let terms = ChangeTerms { author: Some("a drain's deadline".into()), ..ChangeTerms::forced() };
         configure::decide(context, &config, &terms).unwrap_or_default()
     }
+}
+
+fn unix_us(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_micros().try_into().unwrap_or(u64::MAX)
 }
 
 fn time_of_day(unix_us: u64) -> SystemTime {

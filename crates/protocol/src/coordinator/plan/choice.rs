@@ -15,7 +15,7 @@ use super::fleet::{Fleet, Instance, Transfers};
 pub struct Leeway {
     /// Those that are cordoned or in back-off.
     pub any_host: bool,
-    /// Those that a next hop ignores, or whose NAT logs have stalled.
+    /// Those that a next hop ignores, whose NAT logs have stalled, or that have old keys.
     pub ignored: bool,
     /// Those that moves keep failing to reach.
     pub unreached: bool,
@@ -88,7 +88,12 @@ impl Fleet<'_> {
         let cut_off = self.cut_off().map(|(id, cut_off)| format!("; instance {id} is {cut_off}"));
         let ignored = self.name_ignored(self.instances.keys().copied()).map(|words| format!("; {words}"));
         let stalled = self.stalled_logs().map(|id| format!("; the NAT log of instance {id} has stalled"));
-        cut_off.chain(ignored).chain(stalled).collect()
+        let old_keys = self
+            .instances
+            .iter()
+            .filter(|(_, it)| it.has_old_keys)
+            .map(|(&id, _)| format!("; {}", lacks_keys(id)));
+        cut_off.chain(ignored).chain(stalled).chain(old_keys).collect()
     }
 
     /// Takes the tier as near to `size` instances as it can go.
@@ -138,6 +143,9 @@ impl Fleet<'_> {
                 Some(Instance { needs_drain: true, .. }) if !leeway.ignored => {
                     return Err(format!("the NAT log of instance {id} has stalled; mend its disk"));
                 }
+                Some(Instance { has_old_keys: true, .. }) if !leeway.ignored => {
+                    return Err(format!("{}; copy its files to it, unless it is revoked", lacks_keys(id)));
+                }
                 Some(instance) if instance.can_serve() => {}
                 _ => return Err(format!("instance {id} is not ready; `ferry status` says why")),
             }
@@ -181,6 +189,11 @@ impl Fleet<'_> {
             Some(ignored) => {
                 (ignored, "check its firewall, start another instance, or repeat the command with --force")
             }
+            None if let Some(id) =
+                ids.clone().find(|id| self.instances[id].has_old_keys && !leeway.ignored) =>
+            {
+                (lacks_keys(id), "copy its files to it, or start another instance")
+            }
             None => {
                 let id = ids.find(|id| !self.instances[id].reachable)?;
                 (
@@ -217,7 +230,13 @@ impl Fleet<'_> {
         ranked.sort_by_key(|&(&id, instance)| {
             let is_cool = !instance.workers.iter().any(|worker| heated.contains(worker));
             let (is_spare, is_ignored) = (instance.slots == 0, !instance.ignored_by.is_empty());
-            let faults = (is_ignored, is_spare && instance.unreached, instance.backed_off, instance.cordoned);
+            let faults = (
+                instance.has_old_keys,
+                is_ignored,
+                is_spare && instance.unreached,
+                instance.backed_off,
+                instance.cordoned,
+            );
             let is_degraded = is_spare && instance.lacks_redundancy;
             (
                 *goal != Goal::Fill(id),
@@ -237,4 +256,8 @@ impl Fleet<'_> {
         let destinations = transfers.keys().map(|(_, destination)| destination.worker.instance());
         destinations.filter(|&id| self.is_ignored(id))
     }
+}
+
+fn lacks_keys(id: InstanceId) -> String {
+    format!("instance {id} lacks the new keys")
 }

@@ -24,6 +24,8 @@ pub enum Objection {
     Unheard,
     /// A next hop does not answer it, and does answer an instance that serves.
     Ignored,
+    /// The next step of a rotation of the keys would cut it off.
+    OldKeys,
     /// Moves to it keep failing, as when the other instances' firewalls lack its address.
     Unreached,
     /// It is not yet known whether a next hop ignores it. That takes about a second, so a plan counts on it, and its moves wait.
@@ -36,6 +38,7 @@ impl Instance {
         let objections = [
             (Objection::Unheard, !self.reachable && !leeway.unheard),
             (Objection::Ignored, !self.ignored_by.is_empty() && !leeway.ignored),
+            (Objection::OldKeys, self.has_old_keys && !leeway.ignored),
             (Objection::Unreached, self.unreached && !leeway.unreached),
             (Objection::Unchecked, self.unchecked && !leeway.ignored),
         ];
