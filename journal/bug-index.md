@@ -114,7 +114,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
 - [retried-checks](bugs/retried-checks.md) (**open**): repeated health checks are counted wrongly
 - [shed-checks](bugs/shed-checks.md): an overload took healthy backends out
-- [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md) (**open**): a leader with a slow clock puts off a drain's deadline for its successors too
+- [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md): a leader with a slow clock puts off a drain's deadline for its successors too
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
 - [twin-ends-drain](bugs/twin-ends-drain.md): removing a TCP VIP ended another VIP's draining UDP flows at the same address and port
 - [verdict-holds-packets](bugs/verdict-holds-packets.md) (**open**): with very many backends, each change of health holds all packets
@@ -131,7 +131,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [endless-catch-up](bugs/endless-catch-up.md): a node that misses some changes of a large configuration never catches up
 - [forgotten-still-failed](bugs/forgotten-still-failed.md): the status asked for an instance that had been forgotten
 - [green-page](bugs/green-page.md): the page and the status are green while the tier is in trouble
-- [hung-worker](bugs/hung-worker.md) (**open**): one hung worker keeps its instance from exiting, and stops a key rotation
+- [hung-worker](bugs/hung-worker.md): one hung worker keeps its instance from exiting, and stops a key rotation
 - [id-clash-with-no-leader](bugs/id-clash-with-no-leader.md) (**open**): two instances with one id displace each other while no coordinator leads
 - [impatient-search](bugs/impatient-search.md): a command gave up a search for flows that was making progress
 - [in-force](bugs/in-force.md): `ferry config` says "in force everywhere" while a switch has not got the change
@@ -230,7 +230,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [old-authority](bugs/old-authority.md): an `authority.json` from a backup overwrites newer keys
 - [old-hosts](bugs/old-hosts.md): an `authority.json` from before a change of hosts undoes it
 - [refused-revoke](bugs/refused-revoke.md): a refused `ferry keys revoke` revokes the node all the same
-- [revoked-filled-late](bugs/revoked-filled-late.md) (**open**): a revoked instance can be filled just before its keys are cut off
+- [revoked-filled-late](bugs/revoked-filled-late.md): a revoked instance can be filled just before its keys are cut off
 - [revoked-is-filled](bugs/revoked-is-filled.md): a revoked instance is filled again, and the rotation then cuts it off
 - [shared-secret](bugs/shared-secret.md): one node's files can seal datagrams in any node's name
 - [silent-revocation](bugs/silent-revocation.md): the status does not show an unfinished revocation
@@ -514,7 +514,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [short-operation](bugs/short-operation.md): a drain, a fill or a roll ends well with too few instances serving
 - [short-sample](bugs/short-sample.md): whether a shrink would overload the tier is judged on a tenth of a second
 - [stale-leave](bugs/stale-leave.md): a leader lets a worker go on an old word, and moved packets wait half a second
-- [stalled-scale-uneven](bugs/stalled-scale-uneven.md) (**open**): a scale can be called complete though a long stall has left it uneven
+- [stalled-scale-uneven](bugs/stalled-scale-uneven.md): a scale can be called complete though a long stall has left it uneven
 - [unchecked-fill](bugs/unchecked-fill.md): a restarted instance is filled before it has reported that a next hop ignores it
 - [unheard-destination](bugs/unheard-destination.md): an instance that the leader does not hear is given slots
 - [unheard-source](bugs/unheard-source.md) (**open**): growth does not relieve an instance that is not heard
@@ -730,7 +730,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
 - [stopped-switch-routed](bugs/stopped-switch-routed.md): flows ended if the router kept sending to a switch that had stopped
 - [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
-- [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
+- [stretched-round](bugs/stretched-round.md): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
 - [woken-lost-log](bugs/woken-lost-log.md): a restored tier gave out the ports of an owner that was only paused
