@@ -67,7 +67,7 @@ fn main() {
         }
         let (in_worker, start) = (start.elapsed() / LOOKUPS, Instant::now());
         table.apply(&Change::Tenants {
-            changes: [("new".into(), Some(tenant(tenants)))].into(),
+            changes: std::sync::Arc::new([("new".into(), Some(tenant(tenants)))].into()),
             removals: Vec::new(),
         });
         policy.follow(&table);

@@ -112,7 +112,7 @@ impl Replacement {
     /// The first of its two changes of the table. The second is [`Change::Configured`].
     pub fn change_of_tenants(&self, old: &Config) -> Change {
         let removals = old.hosts_lost_beside(&self.tenants, &self.rest.edge.tenants_prefixes());
-        Change::Tenants { changes: self.tenants.clone(), removals }
+        Change::Tenants { changes: self.tenants.clone().into(), removals }
     }
 }
 

@@ -343,7 +343,7 @@ mod tests {
             let peers = peers.iter().map(|it| it.parse().unwrap()).collect();
             let tenant = Tenant { vni: 100, routes: vec![route], peers, ..Tenant::default() };
             table.apply(&Change::Tenants {
-                changes: [("a".into(), Some(tenant))].into(),
+                changes: std::sync::Arc::new([("a".into(), Some(tenant))].into()),
                 removals: Vec::new(),
             });
             routes.follow(&table.config);

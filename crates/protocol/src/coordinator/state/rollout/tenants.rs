@@ -29,7 +29,7 @@ impl ClusterState {
             Some(prefixes) => self.table.config.hosts_lost_beside(&changes, prefixes),
             None => self.table.config.hosts_lost_by(&changes),
         };
-        self.change(Change::Tenants { changes, removals });
+        self.change(Change::Tenants { changes: changes.into(), removals });
         self.adopt_added_tenants_ports();
         self.revisions.for_switches = self.table.version;
 
