@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = []
-harm = "delay"
-summary = "While no coordinator leads, two instances with one id keep displacing each other's connections to the coordinators."
-when = "A second process starts with a serving instance's id while no coordinator leads."
-effect = "Each displaces the other's connections to the coordinators. The clash is reported only after the next election."
-remedy = "Give each instance an id of its own, or use automatic ids."
+status = "mended"
 mechanism = "Commands, the API and upkeep"
 +++
 # id-clash-with-no-leader: two instances with one id displace each other while no coordinator leads
@@ -17,5 +10,12 @@ It was [known when automatic ids were designed](../decisions/instance-ids.md), a
 ## Cause
 Only a leader reports a clash. Until then, each process's connection to a coordinator takes the place of the other's.
 
+## Fix
+A coordinator remembers the addresses from which a worker's name has only asked to join. It turns such a caller away while another process reports under that name as a member (`crates/node/src/streams/namesakes.rs`).
+So the second process displaces the first once at most, whether or not any coordinator leads. The clash is still reported by the next leader.
+
+## Cost
+A replacement that has called before is let in a second after the old process has fallen silent.
+
 ## Tests
-None has been written yet.
+- `a_second_process_with_a_members_id_takes_its_connection_only_once_that_is_silent` in `crates/node/src/streams/tests.rs`

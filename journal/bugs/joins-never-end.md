@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D92", "N19"]
-harm = "outage"
-summary = "With a table of megabytes, instances that start together on a slow link never become ready."
-when = "The tables for all workers that start together take over about five seconds to leave the leader, as three of 6.7 MB do at 30 Mbit/s."
-effect = "Those instances never become ready, and the leader takes up to 64 MiB for each of their workers."
-remedy = "Start a few instances at a time, and give the coordinators faster links."
+status = "mended"
 mechanism = "Links between nodes"
 +++
 # joins-never-end: nodes never join if their tables take over about five seconds to arrive
@@ -21,8 +14,18 @@ By arithmetic, 100 workers that start together need those 5.4 s at 1 Gbit/s. In 
 This is from reading. `Feed::answer_join` in `crates/protocol/src/coordinator/leader/feed.rs` queues another copy of the table each second while the first is on its way. At 64 MiB the connection is closed, and all progress is lost.
 A worker is also fenced for its silence while it still waits for its first table, or for a lease behind the copies.
 
-## A fix to try
-Keep one table in flight on a connection, and send to a few nodes at a time. Count a newcomer's silence from when it has its table.
+## Fix
+A coordinator sends large messages to eight connections at a time, from one shared copy, and only as fast as the link takes them (`crates/node/src/streams/large.rs`). While a table is on its way, and for a second after, another for the same connection is dropped.
+A table that still waits for its turn is replaced by the newer one.
+
+A worker that has no flows and has never reported is not fenced for as long as it goes on asking to join.
+
+## Cost
+Messages behind a large one wait for its turn, as they waited for its bytes before. A node that needs a second large table gets it up to two seconds later.
+A worker that takes over 2.2 s to install its table, on cores that are far too busy, is still fenced, and asks again.
 
 ## Tests
-- Expected to fail: the case `large-table:joins` in `tools/promises/cases/large_table.py`
+- `requests_for_a_table_that_is_on_its_way_draw_no_more_copies` in `crates/node/src/streams/large/tests.rs`
+- `a_node_that_dies_gives_up_its_turn` in `crates/node/src/streams/large/tests.rs`
+- `a_worker_is_not_fenced_while_it_waits_for_its_first_table` in `crates/protocol/tests/rules/coordinator/joins.rs`
+- The case `large-table:joins` in `tools/promises/cases/large_table.py`

@@ -11,7 +11,8 @@ use super::Failure;
 use super::frame::{Deframer, MAX_FRAME_BYTES};
 use super::older_builds::Call;
 
-const SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
+pub(super) const SEND_QUEUE_BYTES: usize = 2 * MAX_FRAME_BYTES;
+const PIECE_BYTES: usize = 64 << 10;
 const KEEP_ALIVE: Duration = Duration::from_secs(1);
 /// Past this, TCP's own back-off would keep a connection silent long after the network had healed.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_millis(2500);
@@ -95,6 +96,20 @@ impl Connection {
         let taken = self.tls.writer().write_vectored(&[IoSlice::new(&length), IoSlice::new(frame)])?;
         self.bytes_queued += taken;
         if taken == length.len() + frame.len() { Ok(()) } else { Err(Failure::Overflow) }
+    }
+
+    /// Writes some bytes of a frame, if the socket has taken all before them. Says how many.
+    pub fn write_piece(&mut self, bytes: &[u8]) -> Result<usize, Failure> {
+        self.flush()?;
+        let piece = if self.tls.wants_write() { &[] } else { &bytes[..bytes.len().min(PIECE_BYTES)] };
+        self.tls.writer().write_all(piece)?;
+        self.bytes_queued += piece.len();
+        Ok(piece.len())
+    }
+
+    /// Keeps the kernel from taking megabytes ahead of the link. What it has taken has then all but arrived.
+    pub fn keep_send_queue_short(&self) -> io::Result<()> {
+        SockRef::from(&self.socket).set_tcp_notsent_lowat(PIECE_BYTES as u32)
     }
 
     /// Writes as much of what is queued as the socket will take.

@@ -26,6 +26,8 @@ pub enum Failure {
         ours = ferry_wire::FORMATS
     )]
     Version(u8),
+    #[error("another process has this instance's id, and is a member")]
+    NameTaken,
     #[error("a frame could not be read")]
     Malformed,
     #[error("a frame or a handshake is too long")]

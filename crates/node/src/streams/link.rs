@@ -6,6 +6,8 @@ use ferry_wire::{CoordinatorId, NodeId, SwitchId, WorkerId};
 use mio::Token;
 
 use super::connection::{Connection, max_segment_bytes};
+use super::large::Backlog;
+use super::namesakes::Namesakes;
 use super::rekeying::Retirement;
 
 /// Which end made a connection. Two workers may dial each other at once, and then both connections stay.
@@ -33,11 +35,12 @@ pub(super) struct Open {
     /// The peer's end of file is in the socket, and there will be no further event for it.
     pub ending: bool,
     pub retirement: Option<Retirement>,
+    pub backlog: Backlog,
 }
 
 #[derive(Default)]
 pub(super) struct Link {
-    open: [Option<Open>; 2],
+    pub open: [Option<Open>; 2],
     /// Stays the same while that connection lasts, which keeps messages in order.
     sends_on: Origin,
     pub dialing: Option<Dialing>,
@@ -45,6 +48,7 @@ pub(super) struct Link {
     pub attempts: usize,
     /// Of the path, if both ends are workers.
     pub mtu: Option<u16>,
+    pub namesakes: Namesakes,
 }
 
 /// A dial under way, and the frames that wait for it.

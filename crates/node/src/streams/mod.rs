@@ -10,8 +10,10 @@ mod failure;
 pub mod frame;
 mod handshakes;
 mod id_requests;
+mod large;
 mod late_answers;
 mod link;
+mod namesakes;
 mod older_builds;
 mod rekeying;
 mod target;
@@ -37,6 +39,7 @@ pub use self::failure::Failure;
 use self::frame::{Hello, MAX_FRAME_BYTES, SpareRoom};
 use self::handshakes::{Dial, Handshakes, Outcome};
 pub use self::id_requests::{IdRequests, ask_for_id};
+use self::large::{Backlog, LargeMessages};
 use self::link::{Dialing, Link, Name, Open, Origin};
 pub use self::older_builds::OlderBuilds;
 use self::rekeying::{REPORT, Rekeying};
@@ -65,6 +68,7 @@ pub(crate) struct Streams {
     ready: VecDeque<Name>,
     scratch: Vec<u8>,
     spare: SpareRoom,
+    large: LargeMessages,
     sent: u64,
     received: u64,
     tally: Tally,
@@ -83,6 +87,7 @@ impl Streams {
         let mut streams = Self {
             me: me.node,
             spare: SpareRoom::new(me.node),
+            large: LargeMessages::default(),
             coordinators: coordinators.context("--coordinators")?,
             rekeying: Rekeying::new(me.node, keys.clone()),
             handshakes: Handshakes::start(me, keys, listener, waker.clone())?,
@@ -134,6 +139,7 @@ impl Streams {
                 break;
             }
         }
+        self.send_backlogs();
         Ok(())
     }
 
@@ -149,18 +155,30 @@ impl Streams {
         let mut messages = messages.peekable();
         let mut frame = self.spare.take();
         while let Some((peer, address, message)) = messages.next() {
-            frame.clear();
-            ferry_wire::encoding::append(&message, &mut frame);
             let last = messages.peek().is_none_or(|next| (next.0, next.1) != (peer, address));
             if let (NodeId::Worker(_), NodeId::Worker(_)) = (self.me, peer) {
                 self.links.entry(peer).or_default().mtu = Some(path_mtu(peer));
             }
-            match self.links.get_mut(&peer).and_then(|link| link.route(address)) {
-                Some(origin) => self.write(Name { peer, origin }, &frame, last),
-                None => self.queue_for_dial(peer, address, frame.clone()),
+            frame.clear();
+            match (self.me, self.links.get_mut(&peer).and_then(|link| link.route(address))) {
+                (NodeId::Coordinator(_), Some(origin)) => {
+                    self.send_in_turn(Name { peer, origin }, message, &mut frame, last)
+                }
+                // It never dials, so it need not encode a table for a node that is out of reach.
+                (NodeId::Coordinator(_), None) => {
+                    self.tally.add("messages_dropped_total", Failure::Unreachable)
+                }
+                (_, origin) => {
+                    ferry_wire::encoding::append(&message, &mut frame);
+                    match origin {
+                        Some(origin) => self.write(Name { peer, origin }, &frame, last),
+                        None => self.queue_for_dial(peer, address, frame.clone()),
+                    }
+                }
             }
         }
         self.spare.give(frame);
+        self.send_backlogs();
     }
 
     pub fn counters(&self, counters: &mut Vec<Counter>) {
@@ -192,7 +210,8 @@ impl Streams {
 
     fn serve(&mut self, name: Name, deliver: &mut impl FnMut(NodeId, Message)) -> Result<(), Failure> {
         let Some(link) = self.links.get_mut(&name.peer) else { return Ok(()) };
-        let Some(open) = link.open(name.origin) else { return Ok(()) };
+        let Some(open) = &mut link.open[name.origin as usize] else { return Ok(()) };
+        let worker_at = open.address.filter(|_| matches!(name.peer, NodeId::Worker(_)));
         open.connection.frames.borrow_room(&mut self.spare);
         let (read, received_before) = (open.connection.read(&mut self.scratch), self.received);
         while let Some(frame) = open.connection.frames.next_frame()? {
@@ -200,6 +219,7 @@ impl Streams {
                 [REPORT, report @ ..] => self.rekeying.take_report(self.me, name.peer, report),
                 _ => frame::read_message(frame, name.peer, self.me).map(|message| {
                     self.received += 1;
+                    worker_at.into_iter().for_each(|address| link.namesakes.note(address, &message));
                     deliver(name.peer, message);
                 }),
             };
@@ -286,6 +306,11 @@ impl Streams {
             dialing.is_some_and(|dialing| dialing.address == dial.address)
         };
         match outcome {
+            Outcome::Proven { peer: Hello { node, address: Some(address), .. }, dialed: None, .. }
+                if self.links.get(&node).is_some_and(|link| link.namesakes.keeps_out(address)) =>
+            {
+                self.tally.add("connections_closed_total", Failure::NameTaken);
+            }
             Outcome::Proven { connection, peer, dialed: None } => {
                 self.adopt(Name { peer: peer.node, origin: Origin::Accepted }, connection, peer.address);
             }
@@ -306,8 +331,16 @@ impl Streams {
         let registered = connection.register(self.poll.registry(), name.token());
         let link = self.links.entry(name.peer).or_default();
         let segment_bytes = connection.segment_bytes();
-        *link.open(name.origin) =
-            Some(Open { connection, address, segment_bytes, ready: true, ending: false, retirement: None });
+        let (retirement, backlog) = (None, Backlog::default());
+        *link.open(name.origin) = Some(Open {
+            connection,
+            address,
+            segment_bytes,
+            ready: true,
+            ending: false,
+            retirement,
+            backlog,
+        });
         self.ready.push_back(name);
         if let Some(dialing) = link.dialing.as_mut().filter(|dialing| dialing.address == address) {
             let frames = std::mem::take(&mut dialing.frames);
@@ -344,3 +377,6 @@ impl AsFd for Streams {
 fn find(links: &mut HashMap<NodeId, Link>, name: Name) -> Option<&mut Open> {
     links.get_mut(&name.peer)?.open(name.origin).as_mut()
 }
+
+#[cfg(test)]
+mod tests;

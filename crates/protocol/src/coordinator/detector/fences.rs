@@ -144,8 +144,21 @@ impl FailureDetector {
             // The suspicion must last, since the switches' reports are a little older than the worker's own.
             let lasting =
                 self.is_lost_for_long(now, owner, &timing) && !self.may_hold_by_votes(now, owner, &timing);
-            lasting && cluster.is_member(owner) && self.contact_of(owner).is_some_and(lost)
+            lasting
+                && cluster.is_member(owner)
+                && self.contact_of(owner).is_some_and(lost)
+                && !self.awaits_first_table(now, owner, cluster)
         })
+    }
+
+    /// Whether a worker that has joined does not know it yet, and still asks to. A large table can take minutes to reach
+    /// it. It has nothing to fail over, and after a fence it would only have to wait for another table.
+    fn awaits_first_table(&self, now: Time, worker: Owner, cluster: &ClusterState) -> bool {
+        let node = NodeId::Worker(worker.worker);
+        let is_asking = |&at: &Time| self.listened(now, at) < with_drift(cluster.timing().lease);
+        self.asked_to_join_at.get(&node).is_some_and(is_asking)
+            && !self.has_heard(node, cluster)
+            && !may_have_flows(worker, cluster)
     }
 
     /// Whether the switches went on renewing a suspect after this coordinator had last heard it, and that lease may not have run

@@ -50,3 +50,19 @@ fn a_process_with_fewer_workers_ends_all_of_the_one_that_it_replaces() {
     assert_eq!(table.workers().filter(|it| it.0.worker.instance() == id).count(), 1);
     assert!(table.instances_that_may_wake().is_empty());
 }
+
+/// The switches cannot reach a worker that has no table, and it makes no report.
+#[test]
+fn a_worker_is_not_fenced_while_it_waits_for_its_first_table() {
+    let (mut bench, node) = (Bench::leading(Tier::new("")), NodeId::Worker(C));
+    let (waiting, is_fence) = (bench.tier.owner(C), |it: &Record| matches!(it, Record::Fenced { .. }));
+    let until = bench.tier.now + LEASE * 5;
+    while bench.tier.now < until {
+        bench.hear_switches(&[waiting]);
+        [A, B].into_iter().for_each(|worker| bench.ask_for_lease(bench.tier.owner(worker)));
+        bench.report(node, Report::Join(applicant(0), 0));
+        assert!(!bench.commit().iter().any(is_fence));
+    }
+    // Once it stops asking, it is dead.
+    bench.time_until(&[waiting], is_fence);
+}
