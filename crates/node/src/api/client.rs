@@ -23,6 +23,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::runtime::Runtime;
 
+use super::bounds::{read_answer, send};
 use super::failure::Problem;
 use super::looking::{Audit, Kill, Listing, Search};
 use super::tenants::TenantChange;
@@ -31,7 +32,7 @@ use super::{Endpoint, Founding, IDEMPOTENCY_KEY, Reconfiguration, fresh_key};
 use crate::keys::{NodeKeys, Token};
 use crate::log::replication::UNCONFIRMED_AFTER;
 
-/// How long one coordinator has to answer. One that is frozen still accepts connections.
+/// How long one coordinator has to begin its answer, and to go on with it. One that is frozen still accepts connections.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_AFTER: Duration = Duration::from_millis(20);
 const POLL_EVERY: Duration = Duration::from_millis(20);
@@ -405,15 +406,16 @@ impl Client {
 
 /// The outer error is one that another try may cure. It is [`Unfinished`] if the leader itself has given it.
 async fn attempt<T: DeserializeOwned>(request: RequestBuilder) -> anyhow::Result<Result<T, Error>> {
-    let response = request.timeout(ATTEMPT_TIMEOUT).send().await?;
+    let response = send(request, ATTEMPT_TIMEOUT).await?;
     let status = response.status();
+    let is_unfinished = response.headers().contains_key(reqwest::header::RETRY_AFTER);
+    let body = read_answer(response, ATTEMPT_TIMEOUT).await?;
     if status.is_success() {
-        let answer = serde_json::from_slice(&response.bytes().await?);
+        let answer = serde_json::from_slice(&body);
         let advice = "use the `ferry` that the tier runs";
         return Ok(Ok(answer.map_err(|error| anyhow!("its answer cannot be read ({error}); {advice}"))?));
     }
-    let is_unfinished = response.headers().contains_key(reqwest::header::RETRY_AFTER);
-    let problem: Problem = response.json().await.context(status)?;
+    let problem: Problem = serde_json::from_slice(&body).context(status)?;
     match status {
         StatusCode::UNAUTHORIZED | StatusCode::FORBIDDEN => Ok(Err(Error::Denied(problem.error))),
         StatusCode::BAD_REQUEST | StatusCode::NOT_FOUND | StatusCode::CONFLICT => {

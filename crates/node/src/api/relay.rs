@@ -12,7 +12,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use tokio::time::{sleep, timeout};
 
-use super::bounds::{MAX_BODY_BYTES, MAX_VIEWERS_BODY_BYTES, READ_TIMEOUT};
+use super::bounds::{MAX_BODY_BYTES, MAX_VIEWERS_BODY_BYTES, READ_TIMEOUT, read_answer, send, time_for_body};
 use super::failure::{Failure, NotLeading, Problem};
 use super::{ELECTION_TIMEOUT, Endpoint, IDEMPOTENCY_KEY, fresh_key};
 use crate::keys::Token;
@@ -53,7 +53,7 @@ pub async fn to_leader(
     let give_up = async {
         sleep(EXPLAIN_AFTER).await;
         if log.current().is_none() {
-            sleep(ELECTION_TIMEOUT - EXPLAIN_AFTER).await;
+            sleep(ELECTION_TIMEOUT - EXPLAIN_AFTER + time_for_body(body.len())).await;
         }
     };
     tokio::select! {
@@ -78,12 +78,14 @@ async fn pass_on(leader: &Endpoint, head: &Parts, body: Bytes) -> Option<Respons
             request = request.header(name, value);
         }
     }
-    let response = request.body(body).timeout(LEADER_TIMEOUT).send().await.ok()?;
-    if response.headers().contains_key(header::RETRY_AFTER) {
-        return Some(Failure::Unfinished(response.json::<Problem>().await.ok()?).into_response());
+    let response = send(request.body(body), LEADER_TIMEOUT).await.ok()?;
+    let (status, is_unfinished) = (response.status(), response.headers().contains_key(header::RETRY_AFTER));
+    let body = read_answer(response, LEADER_TIMEOUT).await.ok()?;
+    if is_unfinished {
+        return Some(Failure::Unfinished(serde_json::from_slice::<Problem>(&body).ok()?).into_response());
     }
-    let status = Some(response.status()).filter(|&status| status != StatusCode::SERVICE_UNAVAILABLE)?;
-    Some((status, [(CONTENT_TYPE, "application/json")], response.bytes().await.ok()?).into_response())
+    (status != StatusCode::SERVICE_UNAVAILABLE)
+        .then(|| (status, [(CONTENT_TYPE, "application/json")], body).into_response())
 }
 
 #[cfg(test)]
