@@ -23,6 +23,8 @@ pub(super) struct Origin {
     /// When it first took empty slots that may have had an earlier owner. A new tier's first have had none.
     pub succeeded_at: Option<SystemTime>,
     pub names_the_port: bool,
+    /// Whether any of its lines has a place for a tier's name. The oldest leave that empty, and are in doubt for want of sums.
+    pub could_name_its_tier: bool,
 }
 
 pub(super) struct Tiers {
@@ -48,6 +50,7 @@ impl Tiers {
                 seams.extend([(span.from, tier), (span.until, tier)]);
             }
         }
+        set_unnamed_apart(&mut files);
         for file in &files {
             let only = file.tiers.first().copied().filter(|_| file.tiers.len() == 1);
             for (tier, span) in file.serving.iter().filter_map(|(tier, span)| Some((tier.or(only)?, span))) {
@@ -130,5 +133,23 @@ impl Tiers {
             .iter()
             .filter(move |&(&other, span)| other != tier && overlaps(span))
             .map(|(&other, _)| other)
+    }
+}
+
+/// Nothing shows that a worker's files which name no tier are of the same one as any other. So they count as a tier of their
+/// own, and no other file can end their flows or cover their gaps.
+fn set_unnamed_apart(files: &mut [Origin]) {
+    let unnamed = files.iter_mut().filter(|it| it.tiers.is_empty());
+    let mut in_order = Vec::from_iter(unnamed.filter_map(|it| Some((it.span?, it))));
+    in_order.sort_by_key(|&(span, _)| span);
+    let (mut seams, mut workers) = (BTreeMap::new(), BTreeMap::<u64, Vec<_>>::new());
+    for (number, (span, file)) in (0..).zip(in_order) {
+        let worker = *seams.entry(span.from).or_insert(number);
+        seams.insert(span.until, worker);
+        workers.entry(worker).or_default().push(file);
+    }
+    workers.retain(|_, files| !files.iter().any(|it| it.could_name_its_tier));
+    for (history, files) in workers {
+        files.into_iter().for_each(|file| _ = file.tiers.insert(Identity { tier: u64::MAX, history }));
     }
 }

@@ -128,6 +128,17 @@ fn another_tiers_files_neither_end_a_flow_nor_cover_a_gap() {
     }
 }
 
+/// The file in which the first tier was founded has been pruned, and no slot has moved since.
+#[test]
+fn nor_do_they_if_the_flows_own_files_are_too_old_to_name_their_tier() {
+    let ([_, east], west) = (files_of_tier(1, 1, true, &[(10, opened(1))]), files_of_tier(2, 50, true, &[]));
+    for all in [&[&east, &west[0], &west[1]][..], &[&east, &west[1]]] {
+        assert_eq!([500, 920].map(|at| ask(all, at)), ["1 10.. Unknown", "1 10.. Unknown, gap 901..920"]);
+    }
+    let later = files_of_tier(2, 1000, true, &[]);
+    assert!(ask(&[&east, &later[0], &later[1]], 1500).contains("gap"));
+}
+
 #[test]
 fn nor_do_those_of_a_new_tier_that_was_founded_after_the_last_copy() {
     let (east, west) = (files_of_tier(1, 1, false, &[(10, opened(1))]), files_of_tier(2, 1000, false, &[]));
