@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D76", "N88"]
-harm = "outage"
-summary = "If one log member's host does not return from a power cut, it cannot be replaced at a new address as documented."
-when = "All three members stop, and one is replaced at another address."
-effect = "`ferry log-move` fails, and the log stays down."
-remedy = "Give the new host the old address. It has also worked to start all three with the new list, and then run `ferry log-move`."
+status = "mended"
 mechanism = "The log and its witnesses"
 +++
 # move-after-power-cut: a member cannot be given a new address, as documented, after a power cut
@@ -17,8 +10,13 @@ An independent test at 2c715550 cut the power of all three members, and replaced
 ## Cause
 After a power cut the two others wait for the third before they vote, and ask for it at its old address. `ferry log-move` needs their quorum to change that address.
 
-## A fix to try
-In both runs it worked to start all three with the new list first, and to run `ferry log-move` last. Show that this order is safe, document it, and have the command name it when it finds no quorum.
+## Fix
+While it finds no quorum, `ferry log-move` gives the new list to the members' supervisors. One that gets no answer from the old member then counts it as stopped on an empty disk, for as long as the command runs.
+That is just what it would hear from a replacement at the old address, so it is as safe as that: the two others hold every confirmed write between them, unless one of their disks is old too.
+
+## Cost
+After a power cut, the command is the operator's word that the old member's disk is lost.
 
 ## Tests
-- Expected to fail: the case `control-hosts:replaced` in `tools/promises/cases/control_hosts.py`
+- `a_member_that_does_not_return_from_a_power_cut_is_given_a_new_address` in `crates/ferry/tests/log/moving.rs`
+- The case `control-hosts:replaced` in `tools/promises/cases/control_hosts.py`

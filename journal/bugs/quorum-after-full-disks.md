@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = []
-harm = "delay"
-summary = "After all three log disks have been full, the log has no quorum for about 30 s more."
-when = "The disks of all three members fill, and are cleared."
-effect = "No coordinator leads for about 30 s more. Traffic goes on."
-remedy = "Give the log disks of its own."
+status = "mended"
 mechanism = "The log and its witnesses"
 +++
 # quorum-after-full-disks: the log is slow to return after all its disks were full
@@ -15,7 +8,13 @@ mechanism = "The log and its witnesses"
 In an independent test at 2c715550, all three members' disks were filled and then cleared. The log had no quorum for about 30 s more, three times.
 
 ## Cause
-This is inferred. A member that is copying the log waits for a source that has stopped, and that source waits for it.
+A member that copies the log counts as running, so the others do not start without it. Its copy had 30 s in all, and waited them out if the source had stopped meanwhile. The write that comes before a copy can be what stops a source whose disk is full.
+
+## Fix
+Each step of a copy, and each piece of its download, now has three seconds (`tools/etcd/copy.go`). The whole has no limit, so a large database also arrives over a slow link.
+
+## Cost
+A source that stands still for three seconds amid a copy makes it begin again.
 
 ## Tests
-None has been written yet.
+- `a_copy_whose_source_has_stopped_does_not_keep_the_log_down` in `crates/ferry/tests/log/disks.rs`, which kills the sources and fills no disk

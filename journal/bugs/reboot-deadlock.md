@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D69"]
-harm = "outage"
-summary = "Rebooting a control host just before the last one's units are back leaves no leader for five minutes, and then stops all traffic for a boot."
-when = "Hosts have both a log member and a switch. One is rebooted before the member and switch of the last have come back."
-effect = "Nobody leads until systemd kills the switch, five minutes later. All traffic then stops until that host has booted."
-remedy = "Before each reboot, wait until `/readyz` answers 200 on all three members and on the switches."
+status = "mended"
 mechanism = "The log and its witnesses"
 +++
 # reboot-deadlock: rebooting one host at a time can stop all traffic
@@ -20,10 +13,16 @@ Without those 5 s, twelve reboots lost nothing.
 The first host's member waits for the second's before it votes. That one has stopped, and returns only after its host's shutdown. The shutdown waits for the switch, which [stays for its vote](last-voters.md) until there is a leader.
 The runbook says to reboot one host at a time, and not what to wait for.
 
-## A fix to try
-Keep a host's member running until its switch has left. Failing that, give a command that says whether a host may be rebooted now, and put it in the runbook.
+## Fix
+A member that has had SIGTERM stays while another does not vote, as a switch stays for its vote (`crates/node/src/log/member/leaving.rs`). The first host's member then catches up, the second's exits, and the log keeps its quorum throughout.
+It stays only while a coordinator is writing to the log, and for 80 s at most. That is also enough for the switch beside it to resign, if the first host does not come back.
+
+To order the units instead would [keep a member from starting](last-voters.md#review) while its host's switch is stopping.
+
+## Cost
+While one member is down and a coordinator leads, `systemctl stop` of a second takes 80 s. SIGINT ends it at once.
 
 ## Tests
-- Expected to fail: the case `control-hosts:rebooted` in `tools/promises/cases/control_hosts.py`
-
-The case sends the signals that the units would, and does not run systemd. A fix in the units must change it to match.
+- `a_member_stays_until_another_that_was_restarted_votes_again` in `crates/ferry/tests/log/leaving.rs`
+- `all_leave_if_no_coordinator_uses_the_log` in `crates/ferry/tests/log/leaving.rs`
+- The case `control-hosts:rebooted` in `tools/promises/cases/control_hosts.py`, which sends the signals that the units would

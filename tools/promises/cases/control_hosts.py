@@ -7,7 +7,7 @@ from rig.tier import LOGS, Tier, eventually
 from rig.verdicts import SLEEPS, case, expect, require
 
 
-@case("control-hosts:replaced", "D76 N88", 60, "move-after-power-cut", SLEEPS, fails="the new member is ready")
+@case("control-hosts:replaced", "D76 N88", 60, "move-after-power-cut", SLEEPS)
 def replaced() -> None:
     """One member's host does not return from a power cut, and is replaced at a new address."""
     with Tier() as t:
@@ -24,7 +24,7 @@ def replaced() -> None:
         expect(code == 0 and is_ready, f"log-move exits with {code}, and whether the new member is ready: {is_ready}")
 
 
-@case("control-hosts:rebooted", "D69", 50, "reboot-deadlock", SLEEPS, fails="the second host has shut down")
+@case("control-hosts:rebooted", "D69", 50, "reboot-deadlock", SLEEPS)
 def rebooted() -> None:
     """The second host begins to shut down just before the first one's units have started again."""
     first, second = ([f"{kind}-{n}" for kind in ("log", "coordinator", "switch")] for n in (0, 1))

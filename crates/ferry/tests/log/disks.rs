@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use ferry_lab::hooks::protocol::Impairment;
 use ferry_node::local::{Disk, Process};
 use ferry_wire::Identity;
 use ferry_wire::log::{Head, Reply, Request};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
-use crate::members::{ALL, Members, besides, links_of, settle};
+use crate::members::{ALL, Members, besides, eventually, links_of, settle};
 use crate::writer::{Writer, batch};
 
 const DISKS: [Disk; 3] = [Disk::Kept, Disk::Old, Disk::Empty];
@@ -234,4 +235,20 @@ async fn faults_that_interrupt_recovery_lose_nothing() {
         writer.check(&members).await;
         members.save_disk(random.random_range(0..3));
     }
+}
+
+/// The others' disks may fill with the very write that comes before the copy. They then wait for the member that is copying.
+#[tokio::test]
+async fn a_copy_whose_source_has_stopped_does_not_keep_the_log_down() {
+    let (members, writer) = start().await;
+    members.kill(&[0]);
+    let staging = members.tier.folder().disk(0).join("staging");
+    members.impair(links_of(0), Impairment { delay: Duration::from_millis(150), ..Impairment::default() });
+    members.restart(0, Disk::Kept);
+    eventually("the copy", async || staging.exists().then_some(())).await;
+    members.kill(&[1, 2]);
+    members.cut([]);
+    [1, 2].into_iter().for_each(|member| members.restart(member, Disk::Kept));
+    // It used to wait for 30 s.
+    assert!(timeout(Duration::from_secs(25), writer.progress()).await.is_ok(), "the log is still down");
 }

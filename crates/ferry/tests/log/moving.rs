@@ -11,6 +11,38 @@ use tokio::time::timeout;
 
 use crate::disks::assert_no_quorum;
 use crate::members::{ALL, FERRY, Members, besides, eventually};
+use crate::writer::Writer;
+
+/// Its new address is one where no member answers, for as long as the result is kept.
+async fn move_member_1(members: &Members) -> TcpListener {
+    let at = members.addresses();
+    let peer_port = TcpListener::bind((at[1].ip(), 0)).unwrap();
+    let new = SocketAddr::new(at[1].ip(), peer_port.local_addr().unwrap().port() - 1);
+    let mut command = Command::new(FERRY);
+    command
+        .args(["log-move", "--members", &format!("{},{new},{}", at[0], at[2]), "--keys"])
+        .arg(members.keys());
+    eventually("the move", async || {
+        let mut child = command.spawn().unwrap();
+        // The relays carry only processes that they know, so the command borrows an unused id.
+        members.admit(3, child.id());
+        child.wait().unwrap().success().then_some(())
+    })
+    .await;
+    peer_port
+}
+
+#[tokio::test]
+async fn a_member_that_does_not_return_from_a_power_cut_is_given_a_new_address() {
+    let mut members = Members::start();
+    let writer = Writer::start(&members).await;
+    members.kill(&ALL);
+    [0, 2].into_iter().for_each(|member| members.restart(member, Disk::Kept));
+    members.unplug(1).await;
+    assert_no_quorum(&members).await;
+    let _peer_port = move_member_1(&members).await;
+    writer.progress().await;
+}
 
 #[tokio::test]
 async fn a_replaced_member_is_no_part_of_a_quorum() {
@@ -22,17 +54,7 @@ async fn a_replaced_member_is_no_part_of_a_quorum() {
 
     // The replacement is never started, so any vote with its id is the old member's.
     let (at, keys) = (members.addresses(), members.keys());
-    let peer_port = TcpListener::bind((at[1].ip(), 0)).unwrap();
-    let new = SocketAddr::new(at[1].ip(), peer_port.local_addr().unwrap().port() - 1);
-    let mut command = Command::new(FERRY);
-    command.args(["log-move", "--members", &format!("{},{new},{}", at[0], at[2]), "--keys"]).arg(&keys);
-    eventually("the move", async || {
-        let mut child = command.spawn().unwrap();
-        // The relays carry only processes that they know, so the command borrows an unused id.
-        members.admit(3, child.id());
-        child.wait().unwrap().success().then_some(())
-    })
-    .await;
+    let _peer_port = move_member_1(&members).await;
     members.read_from(0).await;
     members.kill(&[2]);
 

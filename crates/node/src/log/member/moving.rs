@@ -7,19 +7,25 @@
 //! - The new member copies the log, and so votes, only once both others have applied the move.
 //!
 //! The old member exits when it learns of the move, but nothing depends on that.
+//!
+//! After a power cut the other two wait for the third before they vote, and the move needs their votes. So the command
+//! tells their supervisors too. If the old member does not answer them, they go on as if it had come back on an empty disk.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use aws_lc_rs::digest::{SHA256, digest};
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use super::{Supervisor, check_members, peer_address};
+use super::{Supervisor, check_members, peer_address, supervisor_address, talk};
 use crate::BadInput;
 use crate::keys::{Keys, Role, hex};
 use crate::log::backup::{explain, patiently};
@@ -29,6 +35,8 @@ use crate::log::{Access, Store};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How often a member asks the others whether it has been replaced, and how long it waits for them.
 const ASK_EVERY: Duration = Duration::from_secs(1);
+/// The command repeats itself for as long as it waits, and its word counts for no longer.
+const MOVED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Moving {
@@ -46,7 +54,11 @@ pub async fn move_member(Moving { members, keys }: &Moving) -> Result<Option<usi
     check_members(members).map_err(BadInput)?;
     let keys = Keys::load(keys, Role::Log).context("--keys").map_err(BadInput)?;
     let mut store = Store::open(Access::to(members), keys.clone())?;
-    let log = patiently(store.best_member()).await.map_err(|silence| explain(silence, &store))?;
+    let log = tokio::select! {
+        log = patiently(store.best_member()) => log,
+        never = tell_supervisors(members, &keys) => match never {},
+    };
+    let log = log.map_err(|silence| explain(silence, &store))?;
     let listed = patiently(log.clone().members()).await??;
     let Some((id, old)) = difference(members, listed).map_err(BadInput)? else { return Ok(None) };
 
@@ -66,6 +78,39 @@ pub async fn move_member(Moving { members, keys }: &Moving) -> Result<Option<usi
     let updated = patiently(log.update_member(old.id, checked_url(old.id, peer_address(members[id])))).await;
     updated.flatten().context("the member may or may not have moved; run this again")?;
     Ok(Some(id))
+}
+
+async fn tell_supervisors(members: &[SocketAddr], keys: &Keys) -> Infallible {
+    loop {
+        sleep(ASK_EVERY).await;
+        for &member in members {
+            // As a rule nothing answers at the new address yet.
+            talk::tell_of_move(supervisor_address(member), keys.clone(), members).await.ok();
+        }
+    }
+}
+
+/// The list of members that `ferry log-move` last gave this supervisor, and when. Clones share it.
+#[derive(Clone, Default)]
+pub(super) struct Moved(Arc<Mutex<Option<Told>>>);
+
+type Told = (Vec<SocketAddr>, Instant);
+
+impl Moved {
+    pub fn note(&self, members: Vec<SocketAddr>) {
+        *self.0.lock() = Some((members, Instant::now()));
+    }
+
+    /// Whether this member of `listed`, and no other, is being given a new address.
+    pub fn is(&self, id: u8, listed: &[SocketAddr]) -> bool {
+        let moved = self.0.lock();
+        moved
+            .as_ref()
+            .filter(|(wanted, at)| wanted.len() == listed.len() && at.elapsed() < MOVED_FOR)
+            .is_some_and(|(wanted, _)| {
+                (0..listed.len()).filter(|&it| wanted[it] != listed[it]).eq([usize::from(id)])
+            })
+    }
 }
 
 impl Supervisor {

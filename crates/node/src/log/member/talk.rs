@@ -1,5 +1,5 @@
 //! The talk between supervisors: one dials and asks, and the other sends its member's standing, or its disk, and hangs up.
-//! A coordinator may ask one thing too: which keys the member has.
+//! A coordinator may ask one thing too: which keys the member has. And `ferry log-move` tells it of a member's new address.
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream, ToSocketAddrs};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use super::etcd::Etcd;
+use super::moving::Moved;
 use super::plan::Standing;
 use crate::keys::{KeyReport, Keys, Role};
 use crate::log::Address;
@@ -29,6 +30,8 @@ const MAX_STANDING_BYTES: u64 = 64 << 10;
 const STANDING: u8 = b's';
 const DISK: u8 = b'd';
 const KEYS: u8 = b'k';
+/// The new list of members follows.
+const MOVED: u8 = b'm';
 
 /// None if the supervisor there is dead, or out of reach.
 pub async fn ask(supervisor: SocketAddr, keys: Keys) -> Option<Standing> {
@@ -46,7 +49,22 @@ pub async fn ask_for_keys(member: Address, keys: Keys) -> Result<KeyReport> {
     hear((member.host, member.port.saturating_add(super::PORTS - 1)), keys, KEYS).await
 }
 
-async fn dial(supervisor: impl ToSocketAddrs, keys: Keys, question: u8) -> Result<impl AsyncRead + Unpin> {
+pub async fn tell_of_move(supervisor: SocketAddr, keys: Keys, members: &[SocketAddr]) -> Result<()> {
+    let tell = async {
+        let mut stream = dial(supervisor, keys, MOVED).await?;
+        stream.write_all(&ferry_wire::encode(&members.to_vec())).await?;
+        stream.shutdown().await?;
+        // Hanging up with the other end's bytes unread would reset the connection.
+        Ok(stream.take(MAX_STANDING_BYTES).read_to_end(&mut Vec::new()).await.map(drop)?)
+    };
+    timeout(TIMEOUT, tell).await?
+}
+
+async fn dial(
+    supervisor: impl ToSocketAddrs,
+    keys: Keys,
+    question: u8,
+) -> Result<impl AsyncRead + AsyncWrite + Unpin> {
     let stream = TcpStream::connect(supervisor).await?;
     stream.set_nodelay(true)?;
     let mut stream =
@@ -57,13 +75,23 @@ async fn dial(supervisor: impl ToSocketAddrs, keys: Keys, question: u8) -> Resul
 }
 
 async fn hear<T: DeserializeOwned>(supervisor: impl ToSocketAddrs, keys: Keys, question: u8) -> Result<T> {
-    let (stream, mut bytes) = (dial(supervisor, keys, question).await?, Vec::new());
+    read_value(dial(supervisor, keys, question).await?).await
+}
+
+async fn read_value<T: DeserializeOwned>(stream: impl AsyncRead + Unpin) -> Result<T> {
+    let mut bytes = Vec::new();
     stream.take(MAX_STANDING_BYTES).read_to_end(&mut bytes).await?;
     Ok(ferry_wire::decode(&bytes)?)
 }
 
 /// Answers the other supervisors, for ever.
-pub async fn answer(listener: TcpListener, keys: Keys, standing: watch::Receiver<Standing>, etcd: Arc<Etcd>) {
+pub async fn answer(
+    listener: TcpListener,
+    keys: Keys,
+    standing: watch::Receiver<Standing>,
+    etcd: Arc<Etcd>,
+    moved: Moved,
+) {
     let mut callers = JoinSet::new();
     loop {
         let Ok((stream, _)) = listener.accept().await else {
@@ -72,7 +100,10 @@ pub async fn answer(listener: TcpListener, keys: Keys, standing: watch::Receiver
         };
         while callers.try_join_next().is_some() {}
         if callers.len() < MAX_CALLERS {
-            callers.spawn(timeout(DISK_TIMEOUT, tell(stream, keys.clone(), standing.clone(), etcd.clone())));
+            callers.spawn(timeout(
+                DISK_TIMEOUT,
+                tell(stream, keys.clone(), standing.clone(), etcd.clone(), moved.clone()),
+            ));
         }
     }
 }
@@ -82,6 +113,7 @@ async fn tell(
     keys: Keys,
     standing: watch::Receiver<Standing>,
     etcd: Arc<Etcd>,
+    moved: Moved,
 ) -> Result<()> {
     stream.set_nodelay(true)?;
     let acceptor = TlsAcceptor::from(keys.current().server.clone());
@@ -96,6 +128,8 @@ async fn tell(
         let mut report = keys.report(&keys.current());
         report.stage.trusts = etcd.roots.lock().clone();
         stream.write_all(&ferry_wire::encode(&report)).await?;
+    } else if question == MOVED {
+        moved.note(timeout(TIMEOUT, read_value(&mut stream)).await??);
     } else if question == DISK {
         etcd.lend_disk(&mut stream).await?;
     } else {
