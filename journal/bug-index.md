@@ -54,7 +54,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [abandoned-size](bugs/abandoned-size.md): an upgrade took up a scale that the old build had given up
 - [answers-leave-by-nat](bugs/answers-leave-by-nat.md) (**open**): after a lost log, a backend that nobody remembers has its answers translated
 - [backup-exit-code](bugs/backup-exit-code.md): a refused backup or restore exits with 1
-- [backup-too-large](bugs/backup-too-large.md) (**open**): a backup succeeds, and cannot be restored to the same etcd
+- [backup-too-large](bugs/backup-too-large.md): a backup succeeds, and cannot be restored to the same etcd
 - [drained-refilled](bugs/drained-refilled.md): a restore filled a drained instance
 - [edit-before-survivors](bugs/edit-before-survivors.md): a comparison undid changes that were confirmed after the restore
 - [former-vip-address](bugs/former-vip-address.md): a restore forgot a public address that had been a VIP
@@ -133,6 +133,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [green-page](bugs/green-page.md): the page and the status are green while the tier is in trouble
 - [hung-worker](bugs/hung-worker.md): one hung worker keeps its instance from exiting, and stops a key rotation
 - [id-clash-with-no-leader](bugs/id-clash-with-no-leader.md) (**open**): two instances with one id displace each other while no coordinator leads
+- [hung-worker](bugs/hung-worker.md) (**open**): one hung worker keeps its instance from exiting, and stops a key rotation
+- [id-clash-with-no-leader](bugs/id-clash-with-no-leader.md): two instances with one id displace each other while no coordinator leads
 - [impatient-search](bugs/impatient-search.md): a command gave up a search for flows that was making progress
 - [in-force](bugs/in-force.md): `ferry config` says "in force everywhere" while a switch has not got the change
 - [keyless-search](bugs/keyless-search.md): a request carried on another's search for ports, and ended a connection
@@ -246,7 +248,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [failover-spills-rings](bugs/failover-spills-rings.md): a failover in a large tier sent thousands of links from their rings to UDP
 - [forged-icmp](bugs/forged-icmp.md): any host that can send ICMP to an instance makes it drop other tenants' packets
 - [heavy-slot](bugs/heavy-slot.md) (**requirement**): a slot that fills half of a switch's store within one hold never moved
-- [joins-never-end](bugs/joins-never-end.md) (**open**): nodes never join if their tables take over about five seconds to arrive
+- [joins-never-end](bugs/joins-never-end.md): nodes never join if their tables take over about five seconds to arrive
 - [large-hand-over](bugs/large-hand-over.md): a slot whose flows change faster than they are copied was paused for too long, or did not move
 - [late-abort](bugs/late-abort.md) (**open**): a hold's abort came too late for a small store, and the switch dropped packets
 - [long-linger](bugs/long-linger.md) (**open**): a hold comes on top of a doubled linger
@@ -588,7 +590,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [who-neighbour](bugs/who-neighbour.md): another tier's restore makes `ferry who` say that nobody had a live flow's port
 - [who-nobody-yet-sent](bugs/who-nobody-yet-sent.md): a packet left from a port that the NAT log called free
 - [who-old-forward](bugs/who-old-forward.md): after an upgrade, `ferry who` says that nobody had an older forward
-- [who-old-tiers](bugs/who-old-tiers.md) (**open**): old NAT logs of two tiers in one folder can mislead `ferry who`
+- [who-old-tiers](bugs/who-old-tiers.md): old NAT logs of two tiers in one folder can mislead `ferry who`
 - [who-pruned](bugs/who-pruned.md): once a long flow's opening is pruned, `ferry who` cannot name it, and may be falsely certain
 - [who-refounded](bugs/who-refounded.md): `ferry who` is certain and wrong on the logs of a tier that was founded again
 - [who-short-dead-file](bugs/who-short-dead-file.md): `ferry who` took a short copy of a dead instance's file for the whole
@@ -666,15 +668,15 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [log-member-status](bugs/log-member-status.md): a member's status hid why it waited
 - [log-metrics-port](bugs/log-metrics-port.md): a host with no keys makes a member of the log take any amount of memory
 - [looped-database](bugs/looped-database.md): one wrong bit hung the inspection of a disk
-- [move-after-power-cut](bugs/move-after-power-cut.md) (**open**): a member cannot be given a new address, as documented, after a power cut
+- [move-after-power-cut](bugs/move-after-power-cut.md): a member cannot be given a new address, as documented, after a power cut
 - [no-revival](bugs/no-revival.md) (**open**): with no leader and a dead switch, a restarted switch revives no lease
 - [old-copy](bugs/old-copy.md): a switch takes the same incarnation twice, and its packets vanish
 - [old-disk-not-repaired](bugs/old-disk-not-repaired.md) (**open**): on an operator's etcd, one old disk can leave the tier with no leader
 - [oversize-change](bugs/oversize-change.md): one large change left the tier with no leader
 - [own-etcd-rewind](bugs/own-etcd-rewind.md): an unmodified etcd votes on an old disk
-- [quorum-after-full-disks](bugs/quorum-after-full-disks.md) (**open**): the log is slow to return after all its disks were full
+- [quorum-after-full-disks](bugs/quorum-after-full-disks.md): the log is slow to return after all its disks were full
 - [read-only-disk](bugs/read-only-disk.md): after a power loss, one read-only disk keeps the log down, though two disks are good
-- [reboot-deadlock](bugs/reboot-deadlock.md) (**open**): rebooting one host at a time can stop all traffic
+- [reboot-deadlock](bugs/reboot-deadlock.md): rebooting one host at a time can stop all traffic
 - [recovered-old-build](bugs/recovered-old-build.md): an upgrade is finalized over a switch that runs the old build
 - [refused-backup-writes](bugs/refused-backup-writes.md): a refused backup stopped compaction
 - [replaced-member-votes](bugs/replaced-member-votes.md): a replaced log member still voted
@@ -682,8 +684,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rewound-hosts](bugs/rewound-hosts.md): switches that start from snapshots give a slot two owners
 - [rewound-log](bugs/rewound-log.md): a log whose disks were all put back gives a slot two owners
 - [slow-log-read](bugs/slow-log-read.md): a large log was never read over a slow link
-- [snapshot-deposes](bugs/snapshot-deposes.md) (**open**): a large snapshot on slow links takes the log down, and it stays down
-- [vip-edits-grow-log](bugs/vip-edits-grow-log.md) (**open**): with very many backends, each edit of a VIP grows the log's members by megabytes
+- [snapshot-deposes](bugs/snapshot-deposes.md): a large snapshot on slow links takes the log down, and it stays down
+- [vip-edits-grow-log](bugs/vip-edits-grow-log.md): with very many backends, each edit of a VIP grows the log's members by megabytes
 - [witness-gaps](bugs/witness-gaps.md): a log that is put back with its witnesses is led behind a partition
 - [witness-majority](bugs/witness-majority.md) (**open**): a few dead switches of a large tier can stop every failover
 

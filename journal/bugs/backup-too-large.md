@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D78"]
-harm = "outage"
-summary = "On an etcd with default settings, a large tier's log grows without bound, and its backup cannot be restored."
-when = "The log is on an etcd of your own with the default limit on a request, and the tier's state outgrows 1.5 MiB, as with a few thousand tenants."
-effect = "No snapshot is stored, so the log grows. A backup succeeds, but a restore fails until the limit is raised. The status does not warn."
-remedy = "Give every member `--max-request-bytes=33554432`."
+status = "mended"
 mechanism = "Backups and restores"
 +++
 # backup-too-large: a backup succeeds, and cannot be restored to the same etcd
@@ -17,8 +10,12 @@ An independent test at 2c715550 added 6,000 tenants to a tier on an etcd with de
 ## Cause
 A snapshot is one request to etcd, whose default limit is 1.5 MiB. A larger one is left out, with a warning in the leader's own output alone, so the log also grows without bound. A restore writes the whole state as one snapshot.
 
-## A fix to try
-Write a snapshot in parts, and let the head name it once it is whole. That would mend [snapshot-deposes](snapshot-deposes.md) too.
+## Fix
+A restore stores its snapshot [in parts](snapshot-deposes.md), as the leader does. No request has much over 128 KiB, so etcd's default limit is enough for any tier.
+
+## Cost
+A backup of format 9 is restored in that format, and so still in one request. A restore that is interrupted leaves its parts in etcd until the next restore or snapshot passes them.
 
 ## Tests
-- Expected to fail: the case `own-etcd:large-backup` in `tools/promises/cases/own_etcd.py`
+- `a_tier_that_outgrows_the_default_limit_on_a_request_is_changed_saved_and_restored` in `crates/ferry/tests/log/stock.rs`
+- The case `own-etcd:large-backup` in `tools/promises/cases/own_etcd.py`

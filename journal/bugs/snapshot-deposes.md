@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D43", "D56", "N19"]
-harm = "outage"
-summary = "With a table of megabytes and slow links to the log, the first routine snapshot leaves the tier with no leader and no failover."
-when = "A snapshot takes about a second to reach the log's members, as 6.7 MB do at 50 Mbit/s. It takes no fault."
-effect = "No coordinator leads for good. Traffic goes on, but commands fail, and a dead instance's slots go unserved."
-remedy = "Give the coordinators and the log's members links of 1 Gbit/s."
+status = "mended"
 mechanism = "The log and its witnesses"
 +++
 # snapshot-deposes: a large snapshot on slow links takes the log down, and it stays down
@@ -20,8 +13,14 @@ Once, on two cores that it shared with other tiers, a tier of that size was not 
 This is from reading. `Replica::write` in `crates/protocol/src/coordinator/log/mod.rs` puts the whole snapshot into the write that also shows that the leader is alive. That write outlasts etcd's election timeout of 300 ms, and the 700 ms after which a follower takes over.
 Each new leader finds the snapshot still due. A slow disk may do the same, which was not tried.
 
-## A fix to try
-Write a snapshot in small parts beside the other writes, and let the head name it once it is whole. At the least, put off a snapshot that has failed.
+## Fix
+From format 10 on, a batch or a snapshot of over 64 KiB is compressed, and stored in parts of that size. A task of its own stores a snapshot's parts beside the leader's writes, and one small write then puts it in the place of the batches that it covers.
+Only single requests to etcd have a time limit, so a value that keeps arriving is never given up. [The decision](../decisions/large-values.md) has the options.
+
+## Cost
+A batch of over 64 KiB takes at least two commits. While format 9 is active, each value is still one request, since the last release must be able to read it.
 
 ## Tests
-- Expected to fail: the case `large-table:snapshot` in `tools/promises/cases/large_table.py`
+- `large_values_are_stored_in_small_parts_which_the_next_snapshot_takes_away` in `crates/ferry/tests/log/parts.rs`
+- `a_log_that_the_last_release_may_read_has_no_parts` in `crates/ferry/tests/log/parts.rs`
+- The case `large-table:snapshot` in `tools/promises/cases/large_table.py`

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D92"]
-harm = "delay"
-summary = "With tens of thousands of backends, each edit of a VIP takes 0.6 s and grows every log member's memory by 5 MB."
-when = "The tier has tens of thousands of backends, and VIPs are edited one at a time."
-effect = "Edits are slow, and each member of the log takes 900 MB of memory after 150."
-remedy = "Make many edits in one change, with `ferry config --set`."
+status = "mended"
 mechanism = "The log and its witnesses"
 +++
 # vip-edits-grow-log: with very many backends, each edit of a VIP grows the log's members by megabytes
@@ -17,7 +10,13 @@ The time may explain why the case `big-log` [gave no verdict in 14 minutes](../r
 In the case below, 30 edits grew a member's memory by 155 MB. Its database grew by 16 MB.
 
 ## Cause
-Not traced.
+Each edit logs all VIPs, which take over 2 MB, and so makes a snapshot due as well. etcd keeps its last 1,000 to 2,000 entries in memory, whatever their size. That is from reading, and agrees with the 5 MB for each edit.
+
+## Fix
+Large values are [compressed and stored in parts](snapshot-deposes.md). The case's 30 edits now grow a member by 14 MB, and not 155. No entry has much over 128 KiB, so the entries that a member keeps have a bound too.
+
+## Cost
+None was measured. An edit still sends the whole configuration through the API and to every node, so it takes time in proportion to that.
 
 ## Tests
-- Expected to fail: the case `largest:edits` in `tools/promises/cases/largest_tiers.py`
+- The case `largest:edits` in `tools/promises/cases/largest_tiers.py`

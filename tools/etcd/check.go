@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -137,6 +138,9 @@ func (c *contents) check() error {
 			return fmt.Errorf("%s follows batch %d", key, reached)
 		}
 		reached = index
+		if err := c.checkParts(c.live[key]); err != nil {
+			return err
+		}
 	}
 	if head := c.live["head"]; len(head) >= 8+sha256.Size {
 		last = binary.BigEndian.Uint64(head[len(head)-8-sha256.Size:])
@@ -145,4 +149,21 @@ func (c *contents) check() error {
 		return fmt.Errorf("the head is at batch %d, and the log ends at %d", last, reached)
 	}
 	return nil
+}
+
+// checkParts takes the value of a batch or a snapshot. A large one has only the key of its last part there.
+func (c *contents) checkParts(sealed []byte) error {
+	last := string(sealed[:len(sealed)-sha256.Size])
+	if !strings.HasPrefix(last, "parts/") {
+		return nil
+	}
+	folder, _ := path.Split(last)
+	for number := 0; ; number++ {
+		part := fmt.Sprintf("%s%05d", folder, number)
+		if c.live[part] == nil {
+			return fmt.Errorf("%s is missing", part)
+		} else if part == last {
+			return nil
+		}
+	}
 }

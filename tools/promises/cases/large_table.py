@@ -16,7 +16,7 @@ def tenants(numbers: range) -> str:
     return "".join(f"[tenants.t{n}]\nvni = {1000 + n}\nroutes = [{routes}]\n" for n in numbers)
 
 
-@case("large-table:snapshot", "D43 N19", 90, "snapshot-deposes", fails="after a snapshot was due")
+@case("large-table:snapshot", "D43 N19", 90, "snapshot-deposes")
 def snapshot() -> None:
     """The log's members have links of 50 Mbit/s. Small commands make a snapshot of 6.7 MB due, and then an instance dies."""
     with Tier(vips=ONE_VIP + tenants(range(16000))) as t:
@@ -35,7 +35,7 @@ def snapshot() -> None:
         expect(opened == 200, f"after a snapshot was due, and 10 s after a death, {opened} of 200 connections open")
 
 
-@case("large-table:joins", "N19", 90, "joins-never-end", fails="instances are ready after a minute")
+@case("large-table:joins", "N19", 90, "joins-never-end")
 def joins() -> None:
     """Twelve workers ask for a table of 6.7 MB at once, over a link that needs 21 s for that."""
     with Tier(vips=ONE_VIP + tenants(range(16000)), instances=1, spares=4, workers=3, coordinators=1) as t:

@@ -12,7 +12,7 @@ from rig.verdicts import ALONE, case, expect, require
 from .log import many_vips
 
 
-@case("largest:edits", "D92", 45, "vip-edits-grow-log", fails="have grown a member's memory by")
+@case("largest:edits", "D92", 45, "vip-edits-grow-log")
 def edits() -> None:
     """Among 4,096 VIPs of eight backends, one backend's weight is changed thirty times."""
     with Tier("switches = 1", vips=many_vips(4096), instances=1, spares=0) as t:

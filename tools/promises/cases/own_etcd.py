@@ -47,7 +47,7 @@ def move_to_own_etcd(t: Tier) -> None:
     require(eventually(t.serving), "the tier does not serve")
 
 
-@case("own-etcd:large-backup", "D78", 40, "backup-too-large", fails="the restore with")
+@case("own-etcd:large-backup", "D78", 40, "backup-too-large")
 def large_backup() -> None:
     """A tier outgrows etcd's default limit on a request. It is backed up, and restored there under another prefix."""
     with Tier() as t:

@@ -44,6 +44,10 @@ fn certify(dir: &Path, authority: &str, holders: &[&str]) {
 impl Cluster {
     /// It takes TLS on port 12379, and plain HTTP on 12378.
     async fn start() -> Self {
+        Self::start_with("").await
+    }
+
+    async fn start_with(flags: &str) -> Self {
         let [a, b, c] = keys::random().map(|byte| 1 + byte % 254);
         let (host, dir) = (Ipv4Addr::new(127, a, b, c), tempfile::tempdir().unwrap());
         certify(dir.path(), "theirs", &["server", "client"]);
@@ -57,7 +61,7 @@ impl Cluster {
             "etcd",
             &format!(
                 "--listen-client-urls {urls} --advertise-client-urls {urls} --listen-peer-urls http://{host}:12380 \
-                 --trusted-ca-file theirs.pem --cert-file server.pem --key-file server.key --client-cert-auth"
+                 --trusted-ca-file theirs.pem --cert-file server.pem --key-file server.key --client-cert-auth {flags}"
             ),
         );
         eventually("etcd", async || TcpStream::connect((host, 12379)).ok()).await;
@@ -132,7 +136,7 @@ async fn a_tier_is_founded_compacted_saved_and_restored_under_another_prefix() {
     let log = |prefix| format!("--log https://{host}:12379 --log-prefix {prefix} --keys east");
     let coordinator =
         |port, prefix| format!("coordinator --id 0 --coordinators {host}:{port} {}", log(prefix));
-    let said = cluster.spawn(FERRY, &format!("{} --log-retention 1s", coordinator(7000, "/a/")));
+    cluster.spawn(FERRY, &format!("{} --log-retention 1s", coordinator(7000, "/a/")));
     cluster.ferry(&format!("init --new --api {host}:7001 --keys east"));
     let config = cluster.ferry(&format!("config --api {host}:7001 --keys east"));
 
@@ -140,7 +144,6 @@ async fn a_tier_is_founded_compacted_saved_and_restored_under_another_prefix() {
     let founded = schema::read_head_at(member.clone().status().await.unwrap().header.revision);
     let gone = eventually("compaction", async || member.clone().txn(founded.clone()).await.err()).await;
     assert!(format!("{gone:#}").contains("compacted"), "{gone:#}");
-    assert!(fs::read_to_string(said).unwrap().contains("--max-request-bytes"));
 
     cluster.ferry(&format!("backup saved {}", log("/a/")));
     cluster.ferry(&format!("restore saved {}", log("/b/")));
@@ -422,35 +425,53 @@ async fn a_restore_that_one_old_disk_could_undo_is_unconfirmed() {
     assert!(output.status.code() == Some(3) && said.contains("did not answer: m1"), "{said}");
 }
 
-/// Each change of 1,000 tenants fits etcd's default limit. Four of them do not, and make a snapshot due that does not either.
+/// Starts a coordinator on this port and prefix. Gives the flags of the commands that ask it.
+fn coordinate(cluster: &mut Cluster, port: u16, prefix: &str) -> String {
+    let host = cluster.host;
+    let log = format!("--log {host}:12379 --log-prefix {prefix} --keys east");
+    cluster.spawn(FERRY, &format!("coordinator --id 0 --coordinators {host}:{port} {log}"));
+    format!("--api {host}:{} --keys east", port + 1)
+}
+
+/// Writes `next.toml`. A thousand tenants take half a megabyte of the log, or some 25 KB once they are compressed.
+fn write_tenants(cluster: &Cluster, count: u32) {
+    let route =
+        |n| format!("{{ prefix = '10.{n}.0.0/24', via = ['127.0.0.7:4789'], mac = '02:00:00:00:00:07' }},");
+    let routes: String = (0..10).map(route).collect();
+    let tenant = |n| format!("[tenants.t{n}]\nvni = {}\nroutes = [{routes}]\n", 100 + n);
+    fs::write(cluster.file("next.toml"), String::from_iter((0..count).map(tenant))).unwrap();
+}
+
+#[tokio::test]
+async fn a_tier_that_outgrows_the_default_limit_on_a_request_is_changed_saved_and_restored() {
+    let mut cluster = Cluster::start().await;
+    let (api, log) =
+        (coordinate(&mut cluster, 7000, "/a/"), format!("--log {}:12379 --keys east", cluster.host));
+    cluster.ferry(&format!("init --new {api}"));
+    write_tenants(&cluster, 6000);
+    cluster.ferry(&format!("config --set next.toml --force {api}"));
+    cluster.ferry(&format!("backup saved --log-prefix /a/ {log}"));
+    cluster.ferry(&format!("restore saved --log-prefix /b/ {log}"));
+    let restored = coordinate(&mut cluster, 7010, "/b/");
+    assert!(cluster.ferry(&format!("config {restored}")) == cluster.ferry(&format!("config {api}")));
+}
+
+/// This etcd takes less than one part. Each change of 1,000 tenants fits, and four make a snapshot due that does not.
 #[tokio::test]
 async fn a_change_over_the_request_limit_is_refused_and_a_snapshot_over_it_stops_nothing() {
-    let mut cluster = Cluster::start().await;
-    let host = cluster.host;
-    cluster.spawn(
-        FERRY,
-        &format!("coordinator --id 0 --coordinators {host}:7000 --log {host}:12379 --keys east"),
-    );
-    let api = format!("--api {host}:7001 --keys east");
-    let write = |count: u32| {
-        let route = |n| {
-            format!("{{ prefix = '10.{n}.0.0/24', via = ['127.0.0.7:4789'], mac = '02:00:00:00:00:07' }},")
-        };
-        let routes: String = (0..10).map(route).collect();
-        let tenant = |n| format!("[tenants.t{n}]\nvni = {}\nroutes = [{routes}]\n", 100 + n);
-        fs::write(cluster.file("next.toml"), String::from_iter((0..count).map(tenant))).unwrap();
-    };
+    let mut cluster = Cluster::start_with("--max-request-bytes 40000").await;
+    let api = coordinate(&mut cluster, 7000, "/a/");
     let is_refused = |command: &str| {
         let output = cluster.command(FERRY, &format!("{command} {api}")).output().unwrap();
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains("make it in smaller steps"), "{said}");
     };
-    write(6000);
+    write_tenants(&cluster, 6000);
     is_refused("init next.toml --new");
     cluster.ferry(&format!("init --new {api}"));
     is_refused("config --set next.toml --force");
     for count in 1..=7 {
-        write(count * 1000);
+        write_tenants(&cluster, count * 1000);
         cluster.ferry(&format!("config --set next.toml --force {api}"));
     }
 }

@@ -3,8 +3,10 @@
 mod access;
 pub mod backup;
 mod cluster;
+mod heartbeat;
 pub mod member;
 mod migration;
+mod parts;
 pub mod replication;
 pub mod rpc;
 pub mod schema;

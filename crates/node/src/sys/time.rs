@@ -84,6 +84,23 @@ pub fn cpu_time() -> Duration {
     Duration::from_nanos(read_ns(libc::CLOCK_THREAD_CPUTIME_ID).unsigned_abs())
 }
 
+/// The [`cpu_time`] of one thread, for other threads to read while that one lives.
+#[derive(Clone, Copy)]
+pub struct ThreadClock(libc::clockid_t);
+
+impl ThreadClock {
+    pub fn of_this_thread() -> Self {
+        let mut clock = 0;
+        // SAFETY: the thread is this one, so it exists and the call cannot fail. `clock` is valid for the write.
+        unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock) };
+        Self(clock)
+    }
+
+    pub fn read(self) -> Duration {
+        Duration::from_nanos(read_ns(self.0).unsigned_abs())
+    }
+}
+
 /// The wall clock. No lease or timeout depends on it.
 pub fn unix_us() -> Result<u64, SystemTimeError> {
     Ok(UNIX_EPOCH.elapsed()?.as_micros() as u64)
