@@ -132,8 +132,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forgotten-still-failed](bugs/forgotten-still-failed.md): the status asked for an instance that had been forgotten
 - [green-page](bugs/green-page.md): the page and the status are green while the tier is in trouble
 - [hung-worker](bugs/hung-worker.md): one hung worker keeps its instance from exiting, and stops a key rotation
-- [id-clash-with-no-leader](bugs/id-clash-with-no-leader.md) (**open**): two instances with one id displace each other while no coordinator leads
-- [hung-worker](bugs/hung-worker.md) (**open**): one hung worker keeps its instance from exiting, and stops a key rotation
 - [id-clash-with-no-leader](bugs/id-clash-with-no-leader.md): two instances with one id displace each other while no coordinator leads
 - [impatient-search](bugs/impatient-search.md): a command gave up a search for flows that was making progress
 - [in-force](bugs/in-force.md): `ferry config` says "in force everywhere" while a switch has not got the change
