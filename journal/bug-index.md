@@ -374,6 +374,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [borrowed-overload](bugs/borrowed-overload.md): a destination's own packets were shed for its source's overload
 - [copies-for-busy-worker](bugs/copies-for-busy-worker.md): needless retransmits overflowed an overloaded worker's socket
 - [crowded-rescale](bugs/crowded-rescale.md) (**open**): a rescale on a machine whose cores are full sheds packets
+- [cut-multiplexer](bugs/cut-multiplexer.md) (**open**): links keep returning to a multiplexer that loses their datagrams
 - [dead-handshakes](bugs/dead-handshakes.md): closed connections and abandoned handshakes filled a VIP's `max_flows`
 - [dead-switch-quota](bugs/dead-switch-quota.md): beside a dead switch, a tenant or a VIP with a limit was refused nearly everything
 - [early-hold](bugs/early-hold.md): a move hands on the queue of an overload that has just begun
@@ -434,6 +435,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stalling-switch](bugs/stalling-switch.md): a switch that keeps stalling sheds next to nothing
 - [stalls-break-bound](bugs/stalls-break-bound.md) (**open**): stalls that keep coming delay packets by over 250 ms
 - [starved-answers](bugs/starved-answers.md): open flows were shed in a queue that new connections had flooded
+- [starved-clients](bugs/starved-clients.md): the lightest senders lost every packet in an overload of backends' answers
+- [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [surge-tail](bugs/surge-tail.md): the last packets of a steep overload were late in a large tier
 - [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
 - [tenants-shed-first](bugs/tenants-shed-first.md) (**open**): tenants are shed before a forged flood from outside
@@ -701,7 +704,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
 - [crash-loses-counts](bugs/crash-loses-counts.md) (**open**): a node's last counts die with it
-- [cut-multiplexer](bugs/cut-multiplexer.md) (**open**): links keep returning to a multiplexer that loses their datagrams
 - [cut-store](bugs/cut-store.md) (**open**): a cut-off instance's backlog delays the sound instances' flows
 - [deadline-offset](bugs/deadline-offset.md): a drain's deadline loses its offset from UTC
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
@@ -725,12 +727,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rollback-remap](bugs/rollback-remap.md) (**open**): an old instance is not told of a new switch's losses
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
-- [starved-clients](bugs/starved-clients.md) (**open**): the lightest senders lost every packet in an overload of backends' answers
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
 - [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
 - [stopped-switch-routed](bugs/stopped-switch-routed.md): flows ended if the router kept sending to a switch that had stopped
 - [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [stretched-round](bugs/stretched-round.md): A round of requests for leases is stretched when switches join
+- [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
 - [woken-lost-log](bugs/woken-lost-log.md): a restored tier gave out the ports of an owner that was only paused

@@ -21,4 +21,4 @@ A link bypasses the multiplexer and its relay for a moment after a retransmit, a
 None has been tried. A link should go back only once a probe of full size has come through that way.
 
 ## Tests
-It has none yet.
+`a_link_does_not_go_back_to_a_relay_that_still_loses_its_packets` in `crates/protocol/tests/backlog.rs` is expected to fail.

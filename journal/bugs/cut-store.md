@@ -18,7 +18,7 @@ In an independent test one of three instances was cut off from the switch at 600
 This is inferred. Each flip walks the source's whole queue in one turn, and copies the packets of the slots that leave. The destination link's own packets are then over 50 ms old, so it gives the backlog no side queue.
 
 ## Fix
-None has been tried. Unlike those of [a dead owner](death-stalls-switches.md), these packets must be passed on. They should stay in the source's queue, and the destination's link should draw on that.
+None has been tried. [A dead owner's queue](death-stalls-switches.md) is now dropped a little at a time, but these packets must be passed on. They should stay in the source's queue, and the destination's link should draw on that.
 
 ## Tests
 It has none, since the simulator charges a switch nothing for its work, and the real case needs a store of hundreds of megabytes.

@@ -1,11 +1,11 @@
 +++
 status = "open"
-severity = "high"
+severity = "low"
 breaks = ["D41"]
-harm = "lost packets"
-summary = "When an instance dies, very busy switches stand still, and other flows lose packets."
+harm = "delay"
+summary = "When an instance dies, other flows through a very busy switch can wait for a tenth of a second."
 when = "An instance dies while one switch sends it about a million packets a second."
-effect = "Other instances' packets wait half a second, and the switches' sockets overflow."
+effect = "As the successors are named, other instances' packets wait up to about 90 ms."
 remedy = "Spread the traffic over more switches."
 +++
 
@@ -18,10 +18,25 @@ An independent test killed one of three instances at 6 Mpps, on cores that were 
 A switch keeps the dead worker's packets for the 2.2 s of a failover, which is millions. It numbered them all in the turn that brought the fence, and looked through them all again as each successor spoke.
 
 ## Fix
-The dead owner's queue should be dropped a little at a time.
+They are no longer numbered. When a successor speaks, the switch looks only at the end of the queue, which is what came since that successor began, and moves what is owed as it would in a move.
+The rest stays where it is, and each turn drops 4,096 of it. Packets that are discarded together are also counted together.
+
+With one switch at 3 Mpps and three instances, in one run each on a busy host:
+
+| | other flows' packets lost | their longest delay |
+| --- | --- | --- |
+| 2c715550 | 716,372 | 532 ms |
+| with the fix | 0 | 91 ms |
+
+**What is left** is that delay, which should be under 50 ms. It has not been traced. The packets that were numbered before the worker fell silent are still dropped in one turn, and can be 120 ms of its work.
+A switch that hears of a successor before its table has the fence also still drops the whole queue at once.
+
+## Cost
+After a long queue, each successor is told that all its new slots may have lost a packet just before it began, since nobody has looked which did.
+An owed packet now waits for the successor's window like any other, so an overloaded successor may shed it.
 
 ## A fix that is not merged
 Commit 1855e7c2 mends this but for a wait of up to 91 ms, by single runs on six cores. It has not passed the simulator's seeds or the main job. It also has a switch that is behind shed all senders alike, which changes D39.
 
 ## Tests
-It has none yet.
+`no_turn_drops_more_than_a_small_part_of_it_and_the_successors_get_what_they_are_owed` in `crates/protocol/tests/rules/abandoned.rs` passes. What is left has no test, since it shows only as time at a million packets a second.

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "high"
-breaks = ["D39"]
-harm = "outage"
-summary = "When backends' answers overload the tier, a VIP's clients or a named tenant can lose every packet."
-when = "Backends' answers overload the workers, and three quarters of the other packets are for one address or from one named tenant."
-effect = "Those light senders are taken for a flood, and none of their packets pass until the overload ends."
-remedy = "Scale up."
+status = "mended"
 +++
 
 # starved-clients: the lightest senders lost every packet in an overload of backends' answers
@@ -18,10 +11,15 @@ In an independent test backends sent 900,000 packets a second to a VIP's clients
 The vote for a flood left the backends' packets out, so the clients won it, and any shedding then made the winner a flood. A flood's lane is served only when the other is empty, which it never was.
 
 ## Fix
-A party should be a flood only if the others fit the link without it.
+A party is no flood if the backends send over twice as many packets as it does, and ceases to be one at three times. It also loses its lane, and nobody gets one for a second, if the ordinary lane has to shed and is the longer of the two.
+So a lane can now be starved only if its party has more waiting than all the others together.
+
+## Cost
+A flood that is under half of the backends' traffic gets no lane. It is still shed first if it is the heaviest sender.
 
 ## A fix that is not merged
 Commit 1855e7c2 mends this, by single runs on six cores. It has not passed the simulator's seeds or the main job. It also has a switch that is behind shed all senders alike, which changes D39.
 
 ## Tests
-It has none yet.
+- `the_clients_of_backends_that_overload_a_link_are_no_flood` in `crates/protocol/src/overload/flood.rs`
+- `a_flood_loses_its_lane_once_a_longer_queue_of_others_is_shed` in `crates/protocol/src/overload/flood.rs`

@@ -21,4 +21,4 @@ A waiting packet is charged 16 bytes beside its own. It takes 35, or 67 just aft
 None has been tried. A waiting packet should be charged what it takes.
 
 ## Tests
-It has none yet.
+`a_queue_of_short_packets_takes_no_more_than_twice_what_it_is_charged` in `crates/protocol/src/overload/queue.rs` is expected to fail.

@@ -82,6 +82,11 @@ impl Accounting {
         self.discard_of(owners, ends, reason, refused);
     }
 
+    /// The same for many packets, of which it keeps no sample.
+    pub fn add_discards(&mut self, owners: Owners, reason: &'static str, packets: u64) {
+        *self.discards.entry((owners, reason)).or_default() += packets;
+    }
+
     /// The same for a packet that is known by its protocol, source and destination.
     pub fn discard_of(
         &mut self,

@@ -14,7 +14,11 @@ pub struct Tally(BTreeMap<&'static str, u64>);
 impl Tally {
     #[cold]
     pub fn count(&mut self, reason: &'static str) {
-        *self.0.entry(reason).or_default() += 1;
+        self.add(reason, 1);
+    }
+
+    pub fn add(&mut self, reason: &'static str, count: u64) {
+        *self.0.entry(reason).or_default() += count;
     }
 
     pub fn get(&self, reason: &str) -> u64 {

@@ -177,6 +177,21 @@ fn only_a_large_tier_uses_relays_and_a_link_that_hears_nothing_bypasses_its_own_
     assert_eq!(after(200, true), [true; 3]);
 }
 
+/// Whatever goes by the relay is lost, and the direct path is sound.
+// Known issue: journal/bugs/cut-multiplexer.md
+#[test]
+#[should_panic(expected = "it has gone back")]
+fn a_link_does_not_go_back_to_a_relay_that_still_loses_its_packets() {
+    let mut bench = Bench::among("", 25, 3);
+    let (owner, _) = bench.cluster.table.workers().last().unwrap();
+    let relayed = Vec::from_iter((0..10_000).map(|_| {
+        let is_relayed = bench.switch.relay(bench.now, owner).is_some();
+        bench.millisecond(1, !is_relayed);
+        is_relayed
+    }));
+    assert!(!relayed[1000..].contains(&true), "it has gone back");
+}
+
 /// A switch that is cut off from the leader learns of a restarted instance by a redirect. The relay in its table died with the old one.
 #[test]
 fn a_life_that_the_table_does_not_list_has_no_relay() {

@@ -3,6 +3,9 @@
 //! A party is an address that the outside sends to, whatever sources it forges, or a named tenant. So all the packets of
 //! one direction of a flow have the same party, and stay in order.
 //!
+//! Nobody may be starved for being the largest of the light senders. So a party is no flood if the backends' answers far
+//! outnumber its packets, or if the others do not fit the link without it and have as many waiting.
+//!
 //! The flood's packets take the room that the others leave, and only up to a tenth of the window. That keeps the queue at
 //! the worker short too, where no packet can overtake another. If other links keep that queue long, that would carry too
 //! little. So the link may use all of its window for as long as it has under four fifths of the rate that the window stands for.
@@ -49,6 +52,12 @@ const SURE_LEAD: u32 = 256;
 /// A change sorts all waiting packets again, so it also takes a lead of this part of those.
 const LEAD_DIVISOR: u32 = 16;
 
+/// A flood draws answers, which must not hide it. But it begins only with so many for each of its packets, and ends with more.
+const BEGINS_WITH_ANSWERS: u32 = 2;
+const ENDS_WITH_ANSWERS: u32 = 3;
+/// After the others have overloaded the link by themselves, nobody is taken for a flood for this long.
+const NO_FLOOD_FOR: Duration = Duration::from_secs(1);
+
 /// Its network, and for the outside the address that it sends to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Party(Network, u128);
@@ -89,6 +98,8 @@ pub struct Lanes {
     /// All of its party's waiting packets are in the flood's lane, and nobody else's.
     flood: Option<Flood>,
     began_at: Time,
+    /// See [`NO_FLOOD_FOR`].
+    no_flood_until: Time,
     vote: Vote,
     /// See [`USUAL_OVER`].
     usual_window: f32,
@@ -115,6 +126,8 @@ struct Vote {
     /// The candidate's packets, and when the first of them came.
     own: u32,
     since: Time,
+    /// The backends' packets since then. In a flood, by how many they have lately exceeded what it could draw.
+    answers: u32,
 }
 
 impl Lanes {
@@ -167,19 +180,25 @@ impl Lanes {
         may_begin: bool,
     ) {
         self.latest = self.latest.max(arrived_at);
-        // A flood draws answers, which must not hide it.
-        if network == Network::BACKENDS {
-            return;
-        }
         let (party, least_lead, vote) =
             (Party::of(network, packet), self.packets() / LEAD_DIVISOR, &mut self.vote);
-        if let Some(flood) = self.flood {
-            vote.lead = if party == Some(flood.party) { vote.lead.saturating_sub(1) } else { vote.lead + 2 };
+        if network == Network::BACKENDS {
+            vote.answers = vote.answers.saturating_add(1);
+            if self.flood.is_some() && vote.answers >= least_lead.max(SURE_LEAD) {
+                self.end();
+            }
+        } else if let Some(flood) = self.flood {
+            if party == Some(flood.party) {
+                vote.lead = vote.lead.saturating_sub(1);
+                vote.answers = vote.answers.saturating_sub(ENDS_WITH_ANSWERS);
+            } else {
+                vote.lead += 2;
+            }
             if vote.lead >= least_lead.max(ENDS_WITH_LEAD) {
                 self.end();
             }
         } else if vote.lead == 0 {
-            *vote = Vote { candidate: party, lead: 1, own: 1, since: arrived_at };
+            *vote = Vote { candidate: party, lead: 1, own: 1, since: arrived_at, answers: 0 };
         } else if party != vote.candidate {
             vote.lead = vote.lead.saturating_sub(3);
         } else {
@@ -193,7 +212,11 @@ impl Lanes {
     /// The candidate has won the vote. It is a flood if the link cannot carry it.
     #[cold]
     fn decide(&mut self, now: Time, window: u32, may_begin: bool) {
-        let Vote { candidate, lead, own, since } = self.vote;
+        let Vote { candidate, lead, own, since, answers } = self.vote;
+        if answers / BEGINS_WITH_ANSWERS > own || now < self.no_flood_until {
+            self.vote = Vote::default();
+            return;
+        }
         let windows =
             own as f32 * BUDGET.div_duration_f32(now - since) / self.usual_window.max(window.max(1) as f32);
         let shed_at = self.shed_at.filter(|&at| now - at < SHEDDING_WITHIN);
@@ -246,9 +269,9 @@ impl Lanes {
         self.ordinary.merge(packets);
     }
 
-    /// Offers each packet to `take`, oldest first, and forgets those that it takes.
-    pub fn give_up(&mut self, take: impl FnMut(Waiting) -> bool) {
-        self.ordinary.give_up_with(&mut self.flooded, take);
+    /// Offers each packet that arrived `since` then to `take`, oldest first, and forgets those that it takes.
+    pub fn give_up(&mut self, since: Time, take: impl FnMut(Waiting) -> bool) {
+        self.ordinary.give_up_with(&mut self.flooded, since, take);
     }
 
     /// A waiting packet that came before this may have been overtaken by a later one.
@@ -260,6 +283,14 @@ impl Lanes {
         self.shed_at = Some(now);
         self.syn_lead = (u32::from(self.syn_lead) + syns).saturating_sub(others).min(u8::MAX.into()) as u8;
         self.flood.iter_mut().for_each(|flood| flood.shed_at = Some(now));
+    }
+
+    /// The ordinary lane has had to shed. A flood gets nothing while that lasts, which is fair only to the heaviest party.
+    pub fn note_ordinary_shed(&mut self, now: Time) {
+        if self.flood.is_some() && self.ordinary.packets() > self.flooded.packets() {
+            self.no_flood_until = now + NO_FLOOD_FOR;
+            self.end();
+        }
     }
 
     /// Whether shedding SYNs is enough. The flooded address's open flows are then no part of the excess, and may use the whole window.
@@ -379,6 +410,36 @@ mod tests {
         assert!(lanes.sheds_mostly_syns());
         offer(&mut lanes, 100..300, |_| (Network::OUTSIDE, 2));
         assert!(lanes.flooded.packets() == 200 && !lanes.sheds_mostly_syns());
+    }
+
+    #[test]
+    fn the_clients_of_backends_that_overload_a_link_are_no_flood() {
+        let mostly_answers =
+            |n: u32| (if n.is_multiple_of(10) { Network::OUTSIDE } else { Network::BACKENDS }, 1);
+        let mut lanes = Lanes::default();
+        lanes.note_shed(Time::ZERO + Duration::from_secs(60), 0, 10);
+        offer(&mut lanes, 0..20_000, mostly_answers);
+        assert!(lanes.flood.is_none(), "they have been taken for one");
+        offer(&mut lanes, 20_000..30_000, |n| {
+            (if n % 2 == 0 { Network::OUTSIDE } else { Network::BACKENDS }, 1)
+        });
+        assert!(lanes.flood.is_some(), "a flood is hidden by its answers");
+        offer(&mut lanes, 30_000..40_000, mostly_answers);
+        assert!(lanes.flood.is_none(), "they are still taken for the flood that has stopped");
+    }
+
+    #[test]
+    fn a_flood_loses_its_lane_once_a_longer_queue_of_others_is_shed() {
+        for (answers_in_five, keeps_lane) in [(2, true), (3, false)] {
+            let to = |n: u32| (if n % 5 < answers_in_five { Network::BACKENDS } else { Network::OUTSIDE }, 1);
+            let mut lanes = Lanes::default();
+            offer(&mut lanes, 0..50, |_| (Network::OUTSIDE, 1));
+            offer(&mut lanes, 50..1000, to);
+            assert!(lanes.flood.is_some());
+            lanes.note_ordinary_shed(lanes.latest);
+            offer(&mut lanes, 1000..1500, |_| (Network::OUTSIDE, 1));
+            assert_eq!(lanes.flood.is_some(), keeps_lane);
+        }
     }
 
     #[test]

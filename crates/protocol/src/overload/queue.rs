@@ -161,11 +161,17 @@ impl Queue {
 
     /// Offers each packet to `take`, oldest first, and forgets those that it takes.
     pub fn give_up(&mut self, take: impl FnMut(Waiting) -> bool) {
-        self.give_up_with(&mut Self::default(), take);
+        self.give_up_with(&mut Self::default(), Time::ZERO, take);
     }
 
-    /// The same for two queues together.
-    pub fn give_up_with(&mut self, other: &mut Self, mut take: impl FnMut(Waiting) -> bool) {
+    /// How many arrived before then, and when the last of those did.
+    pub fn older_than(&self, at: Time) -> (usize, Time) {
+        let older = self.index.partition_point(|it| it.arrived_at < at);
+        (older, older.checked_sub(1).map_or(Time::ZERO, |last| self.index[last].arrived_at))
+    }
+
+    /// The same for two queues together, and only for the packets that arrived `since` then.
+    pub fn give_up_with(&mut self, other: &mut Self, since: Time, mut take: impl FnMut(Waiting) -> bool) {
         let mut offer = |queue: &mut Self, (seen, kept): &mut (usize, usize)| {
             let entry = queue.index[*seen];
             *seen += 1;
@@ -176,7 +182,7 @@ impl Queue {
                 *kept += 1;
             }
         };
-        let (mut own, mut others) = ((0, 0), (0, 0));
+        let [mut own, mut others] = [&*self, &*other].map(|it| it.older_than(since).0).map(|it| (it, it));
         loop {
             let until = self.index.get(own.0).map(|it| it.arrived_at);
             while other.index.get(others.0).is_some_and(|it| until.is_none_or(|at| it.arrived_at < at)) {
@@ -318,10 +324,19 @@ mod tests {
         assert_eq!(numbers_in(queue), Vec::from_iter((1..2000).step_by(20)));
     }
 
+    // Known issue: journal/bugs/store-memory.md
+    #[test]
+    #[should_panic(expected = "more than twice what it is charged")]
+    fn a_queue_of_short_packets_takes_no_more_than_twice_what_it_is_charged() {
+        let queue = queue_of(std::iter::repeat_n(28, 70_000));
+        let taken = queue.index.capacity() * size_of::<Entry>() + queue.blocks.len() * BLOCK_BYTES;
+        assert!(taken <= 2 * queue.bytes(), "it takes more than twice what it is charged");
+    }
+
     #[test]
     fn two_queues_give_up_their_packets_in_order_of_arrival() {
         let (mut one, mut other, mut offered) = (queue_of([1, 4, 5]), queue_of([0, 2, 3, 6]), Vec::new());
-        one.give_up_with(&mut other, |it| {
+        one.give_up_with(&mut other, Time::ZERO, |it| {
             offered.push(it.slot.0);
             it.slot.0 % 2 == 0
         });

@@ -34,10 +34,9 @@ impl Link {
         is_open
     }
 
-    /// An owner that is fenced sets no limit, so that the rules for its successor find every packet numbered.
     #[inline]
     fn has_room(&self, age: impl FnOnce() -> Duration) -> bool {
-        self.admission.has_room(self.queued_packets, age) || self.address.is_none()
+        self.admission.has_room(self.queued_packets, age)
     }
 
     /// Whether a packet waits that could be numbered now.
@@ -47,9 +46,10 @@ impl Link {
             || self.side.as_ref().is_some_and(|side| self.has_room_for(now, side))
     }
 
+    /// What waits for an owner that is fenced stays where it is, until its slots have new owners.
     fn lane_with_room(&self, now: Time) -> Option<Lane> {
         let (lane, has_room) = self.admission.next_lane(now, self.queued_packets)?;
-        (has_room || self.address.is_none()).then_some(lane)
+        (has_room && self.address.is_some()).then_some(lane)
     }
 
     /// Takes the window that comes with an acknowledgement.
@@ -88,15 +88,6 @@ impl Link {
             let Some(lane) = with_room.or(spared) else { return self.feed_side_queue(now, number, timing) };
             self.admit_oldest(lane, with_room.is_some(), &mut number, timing);
             self.admission.note_numbered(now);
-        }
-    }
-
-    /// Numbers all that wait, whatever the window.
-    pub fn admit_all(&mut self, now: Time, mut number: impl FnMut(&Waiting) -> Label, timing: &Timing) {
-        self.merge_side_queue(now, timing);
-        self.admission.end_flood();
-        while self.admission.waiting_bytes() > 0 {
-            self.admit_oldest(Lane::Ordinary, true, &mut number, timing);
         }
     }
 

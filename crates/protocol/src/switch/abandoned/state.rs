@@ -1,0 +1,46 @@
+//! What a switch knows of the abandoned packets in one link's queue.
+
+use ferry_wire::{SlotId, Time};
+use foldhash::{HashMap, HashSet};
+
+use crate::overload::admission::Admission;
+use crate::overload::queue::Waiting;
+
+/// A turn drops so many.
+pub(super) const PACKETS_PER_TURN: usize = 4096;
+
+/// Which of one link's waiting packets are abandoned.
+#[derive(Default)]
+pub struct Abandoned {
+    /// Those of each slot that arrived before then.
+    pub(super) before: HashMap<SlotId, Time>,
+    /// The slots whose successors have yet to be told of the loss.
+    pub(super) untold: HashSet<SlotId>,
+}
+
+impl Abandoned {
+    pub fn has(&self, it: &Waiting) -> bool {
+        self.before.get(&it.slot).is_some_and(|&before| it.arrived_at < before)
+    }
+
+    /// Returns from when on the queue must be looked through now, if all that is owed to anyone arrived `since` then.
+    /// Any slot may have packets in the part that is put off, and is `lost` until that ends.
+    pub fn put_off(&self, queue: &Admission, since: Time, lost: &mut HashMap<SlotId, Time>) -> Time {
+        let (packets, last_at) = queue.older_than(since);
+        if packets <= PACKETS_PER_TURN {
+            return Time::ZERO;
+        }
+        lost.extend(self.untold.iter().map(|&slot| (slot, last_at)));
+        since
+    }
+
+    pub fn note_lost(&self, it: &Waiting, lost: &mut HashMap<SlotId, Time>) {
+        if self.untold.contains(&it.slot) {
+            lost.insert(it.slot, it.arrived_at);
+        }
+    }
+
+    pub fn without_news(self) -> Self {
+        Self { untold: HashSet::default(), ..self }
+    }
+}
