@@ -730,9 +730,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
 - [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
 - [stopped-switch-routed](bugs/stopped-switch-routed.md): flows ended if the router kept sending to a switch that had stopped
-- [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [stretched-round](bugs/stretched-round.md): A round of requests for leases is stretched when switches join
-- [stretched-round](bugs/stretched-round.md) (**open**): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
 - [woken-lost-log](bugs/woken-lost-log.md): a restored tier gave out the ports of an owner that was only paused
