@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["B14", "D30"]
 harm = "delay"
 summary = "A move delays packets by half a second, and at worst by 6 s, if a next hop's answers to pings are late or lost."
-when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move. A sound next hop suffers too, if the move's source is overloaded and misses its answers."
+when = "A next hop always takes over 30 ms to answer a ping, or for 8 s answers too few for any move. The same goes for answers that are so late or so few because of the switches that carry them."
 effect = "Moved flows' packets for that next hop wait for its answer: about 530 ms if none comes, and at worst 6 s. An operation warns only of a next hop that is known to be slow as it begins."
 remedy = "Let next hops answer 100 pings a second from the tier's addresses, promptly."
 +++
@@ -14,14 +14,11 @@ remedy = "Let next hops answer 100 pings a second from the tier's addresses, pro
 Most of it is mended, by [retrying and pacing moves](../decisions/paced-moves.md). That covers a router that limits its pings, one that answers only some in time, one that has just fallen mute, and lost answers.
 [What is left](#known-issue) is below. The sections before it describe the design in which every unanswered hold ended in a release.
 
-## Why it is still a bug
-Part of it is a requirement. A source learns that its last packets have arrived only from an answer, so a next hop must answer 100 pings a second within 30 ms. That is ordinary.
+## What is left
+What is left needs a next hop whose answers are late or few. A source learns that its last packets have arrived only from an answer, so a next hop must answer 100 pings a second within 30 ms. That is ordinary.
 `ferry status` and the alert `FerryNextHopSilent` name one that answers none, and an operation names a late one as it begins.
 
-But an overloaded source delays packets for a next hop that meets the requirement, since it tries only twice. Within a second of a switch's stall it does not retry at all, unless the next hop has been quiet for 350 ms.
-If that next hop has only just died or fallen mute, the destination then holds its packets for half a second. More retries would end that, but the source would shed packets for longer: see [the figures](../decisions/paced-moves.md#review).
-Two longer waits before the hold were tried: 450 ms for all of the offer's answers, and as long for one answer from each next hop (3c052550). Each ended the marked race's delay of 632 ms,
-and each failed `switches_that_keep_stalling_do_not_put_off_an_overloaded_workers_final_copies`. A source would have to know whether the switch that its answer comes through is stalled at that moment.
+Two other parts are mended: [an overloaded source](overloaded-release.md), and [one that stalls as its hold begins](long-turn.md#fix).
 
 The race `a_next_hop_that_rations_its_echoes_delays_no_packet_by_over_50_ms` passes by luck. If another worker's ping takes one second's only echo, the source takes the next hop for silent and waits for it no longer.
 If the source gets every echo, it gives up after 8 s and packets wait for 530 ms. Moving the log's writes by a few milliseconds decided which, at c375add7.
@@ -78,9 +75,6 @@ And a worker that moves nothing still takes a next hop for silent if the answers
 
 The rest is open. To wait no longer than the hold for a next hop that is known to ration its echoes would keep the time, and reorder its packets when its path stalls.
 
-Commit 09de829f has a fix for one part: a source whose stall would take a packet over 50 ms aborts the hold, once for each slot.
-It is not merged, because that commit and 9d3d1b0f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet, and that loss has not been traced.
-
 ## Cost
 During a move, a next hop that misses a marker, or suddenly takes over 10 ms, gets up to seven more echoes, and eight more if addresses are retired, at most twice until it answers, and more repeats. That uses up sooner what one that rations them allows, so its packets may wait where they did not.
 A next hop that dies during a move is found up to 0.9 s later than it was, though still within 1.5 s. Until then each move keeps back its packets. If both sets of copies are lost, a switch that has stopped is got round only one address at a time.
@@ -88,7 +82,6 @@ If a retired address has been given back while it is still listed, its new holde
 They count among a worker's 4,000 repeats a second, and may take half of its burst. No format has changed.
 
 ## Tests
-- `nor_does_it_just_after_a_switch_has_stalled` in `crates/sim/tests/races/overload.rs` has the overloaded source, and is expected to fail. The race before it has no recent stall, and passes.
 - `a_switch_that_stops_during_a_hold_does_not_keep_its_answers_from_it` and `nor_does_it_if_the_last_answer_happened_to_be_slow` in `crates/sim/tests/races/next_hops.rs`. Without the fix, both holds run out with no answer.
 - `and_if_all_had_long_been_slow_it_delays_no_packet_by_over_50_ms` and `a_move_does_not_use_up_the_ration_of_a_next_hop_that_is_only_far` in `crates/sim/tests/races/next_hops.rs`.
 - `a_next_hop_that_rations_its_echoes_is_not_taken_for_silent_after_a_short_loss`, `nor_is_one_with_a_smaller_ration` and `a_dead_next_hop_is_found_in_time_though_it_has_had_copies` in `crates/sim/tests/races/next_hops.rs`.
@@ -113,7 +106,6 @@ Mended by the retries:
 
 Expected to fail:
 - `a_move_behind_far_switches_adds_no_more_than_50_ms` in `crates/sim/tests/races/next_hops.rs`.
-- `nor_does_one_of_nearly_the_whole_hold` in `crates/sim/tests/races/next_hops.rs`. The fix of [late-agreement](late-agreement.md#cost) brought it.
 - `a_rationing_next_hop_whose_last_answer_is_old_is_not_taken_for_silent` in `crates/sim/tests/races/next_hops.rs`. It fails with copies turned off too, though they make it likelier (reasoned).
 
 The seeds no longer excuse the wait. Only a race that sets up a late next hop may ask for that. `router` of `tools/promises` judges every packet on real processes.
@@ -133,8 +125,7 @@ A second reader agreed, and took away the checker's spare 0.1 s, which no seed n
 ## Known issue
 - A next hop that always answers after more than 30 ms has its moved packets wait for the answer, and for up to 530 ms if none comes. Switches that are far from the instances do the same. The operation warns of it.
   A source learns that a path has drained no sooner than one round trip after its last packet, so no design that rests on answers can keep both promises here.
-- So it is with a next hop that a source has given up after 8 s of retries, or with an unanswered move from a source that is overloaded. The wait can then be 6 s, and there is no warning beforehand.
-- If a source stands still for 20 to 30 ms as the pause begins, packets for a silent next hop wait up to 60 ms.
+- So it is with a next hop that a source has given up after 8 s of retries. The wait can then be 6 s, and there is no warning beforehand.
 - A move can use up a ration of under a dozen echoes a second, and that next hop can then be taken for silent. A route with `health_check` leaves it, which can reorder its flows.
 
 ## Review

@@ -1,21 +1,8 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["B14"]
-harm = "delay"
-summary = "A surge during a move that waits for a next hop delays packets by 60 ms."
-when = "Traffic surges past capacity while a move waits for a silent or slow next hop."
-effect = "Packets wait about 60 ms."
-remedy = "Let next hops answer pings promptly."
+status = "mended"
 +++
 
 # long-turn: a worker with dear packets paused a flow for over 50 ms
-
-Part of it is mended. 
-
-## Why it is still a bug
-All three marked races silence their next hop, to make the hold long. But one that answers in just under 30 ms, or that drops one hold's pings, gives as long a hold, and meets all that Ferry asks of it.
-And a rule that makes all three races pass [has been tried](#fix).
 
 ## How it showed
 In the simulator, where a packet may cost 100 µs. Seed 1999003503 held a slot for 54.9 ms. Seeds 1900060939, 1000001900060939 and 1900111854 delayed a packet by 50.3 to 56.9 ms.
@@ -35,26 +22,22 @@ The first is mended unless a packet costs over 78 µs. During a hold, a turn tak
 A source that resumed served 64 held packets of one switch before any of the next, so the last switch's oldest packet could take 56 ms. They now take short turns.
 See `a_source_that_resumes_serves_the_held_packets_of_all_switches_in_turn` in `crates/sim/tests/races/overload/hand_overs.rs`.
 
-For the second, it was tried to have a source abort a hold, once for each slot, as soon as its age and the most by which its gathered work had outrun that came to 10 ms more than `hold_deadline`. All three races below then passed.
-But it aborts a move just when the load calls for it: `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on` failed, since an overloaded source's slot moved too late. No seeds were run.
+For the second, a source aborts a hold that would delay a packet by over 50 ms (`moves/long_holds.rs`). It compares the work that the hold has gathered with the load that it reported, by which the leader granted the move.
+If the excess is over 5 ms, the hold ends that much before 35 ms. The same rule aborts a hold whose pings left 20 ms late for a silent next hop, and one that a [raised deadline](deadline-40.md) would let wait for a stalled destination.
 
-Commit 09de829f has part of a fix: such an abort, once for each slot, and never by an overloaded source.
-It is not merged, because that commit and 9d3d1b0f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet, and that loss has not been traced.
+Two sources do not abort. One is overloaded: its packets wait for longer in any case, and a first try that let it abort failed `a_source_sheds_most_of_its_queue_before_it_hands_the_rest_on`.
+The other has had three tries in a row aborted so, and its slots must move in the end. The count is the source's. Commit 09de829f kept one for each slot, which let a lasting cause abort as many moves as there were slots.
 
 ## Cost
 One comparison for each packet, not measured. At the shipped program's cost of a packet, 5 ms is over 10,000 of them, so the limit is not reached.
+A move that meets a surge or a stall is tried again 10 ms later, three times at most. If the fourth try meets one too, its packets can take about 60 ms.
 
 ## Tests
-In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms`, which is expected to fail, for the second.
+In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms` for the second.
 So are `one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms`, in which a burst stands for what a source is sent as another move's destination, and
 `a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms`. That one used to rely on random traffic to make both holds long: a slot that has sent nothing since its offer is released in 0.1 ms.
 It now sends a packet in each slot, and checks that both holds outlast the step.
-
-## Known issue
-If traffic for the moving slots surges to more than a worker can carry while a move waits out its whole `hold_deadline`, packets can be delayed by over 50 ms: about 60 ms in the simulator. None is lost. Nearby next hops that answer the tier's echo requests keep holds far too short for that.
+`a_slot_moves_in_the_end_though_every_try_is_too_long` has the limit on tries, and `nor_does_one_of_nearly_the_whole_hold` in `crates/sim/tests/races/next_hops.rs` the source that stalls.
 
 ## Review
-An independent review replayed the four seeds, added the last two races, and read the limit on a turn for a packet that it could strand or reorder. It found none.
-
-## The conditions in full
-If traffic for the moving slots surges to more than a worker can carry while a move waits out its whole `hold_deadline`, packets can be delayed by over 50 ms: about 60 ms in the simulator. None is lost. Nearby next hops that answer the tier's echo requests keep holds far too short for that.
+An independent review of the first fix replayed the four seeds, added two of the races, and read the limit on a turn for a packet that it could strand or reorder. It found none.

@@ -4,7 +4,7 @@ severity = "medium"
 breaks = ["B9"]
 harm = "reordering"
 summary = "A move can reorder packets if a next hop answers no ping, or its path stalls."
-when = "A next hop answers no ping, and the paths to it from two instances differ by over 30 ms. Or the path from a move's source stalls: for half a second at a gigabit if the source is overloaded or that next hop always answers late, and otherwise for over 14 s."
+when = "A next hop answers no ping, and the paths to it from two instances differ by over 30 ms. Or the path from a move's source stalls: for half a second at a gigabit if that next hop always answers late, and otherwise for over 14 s."
 effect = "The move can reorder packets, and says that it went unconfirmed."
 remedy = "Let next hops answer pings promptly."
 +++
@@ -16,10 +16,10 @@ What follows applies only after that, or to a next hop that is silent or always 
 With a prompt one, their stalls are `a_source_resumes_if_the_path_to_a_prompt_next_hop_stalls_and_moves_once_it_is_clear` in `crates/sim/tests/races/next_hops.rs`
 and `so_no_amount_of_traffic_in_such_a_stall_is_reordered` in `crates/sim/tests/races/next_hops.rs`, which pass.
 
-## Why it is still a bug
-Part of it is a limit. The tier cannot tell a path that has stalled from one that has lost its packets. Any bounded wait reorders in the first case, and an unbounded one blocks a drain for good in the second.
-
-But a source that is overloaded does not retry for long. There a stall is too long once 64 MiB wait behind it, which is half a second at a gigabit. Such a stall is ordinary, and the source could keep the order by resuming, as it does when it has room.
+## What is left
+The tier cannot tell a path that has stalled from one that has lost its packets. Any bounded wait reorders in the first case, and an unbounded one blocks a drain for good in the second.
+Nor can it learn anything from a next hop that answers no ping. So what is left takes a path that delivers nothing for 14 s, or a next hop that does not answer pings within 30 ms.
+An overloaded source [is no longer an exception](overloaded-release.md).
 
 ## How it showed
 In the simulator: a source that had measured 45 ms to its next hop, and a path that stalled for 100 ms during a hold. Both moves went on after 30 ms, and the destination's packets overtook the source's.

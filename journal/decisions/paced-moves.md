@@ -57,7 +57,8 @@ The exception was meant for an overloaded source whose switches keep stalling. S
 | retries once, and remembers its overload for a second | 5 | 148 to 267 ms |
 | **the same, but never within a second of a stall** | 0 | 153 to 171 ms |
 
-The price is that this growth takes 2.3 to 3.1 s, where it takes 0.2 to 0.5 s with no retries, and the tier sheds packets meanwhile.
+The last row was chosen, and [later undone](../bugs/overloaded-release.md): an overloaded source now retries as any other does.
+Its price was that this growth takes 2.3 to 3.1 s, where it takes 0.2 to 0.5 s with no retries, and the tier sheds packets meanwhile.
 
 **Sources forgot their tries after 30 s,** so in a long paced operation each began its 8 s afresh. At 30 pings a second, 32 to 40 workers took 81 s. With a memory of five minutes it takes 43 s.
 

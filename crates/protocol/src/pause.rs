@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use ferry_wire::config::LONGEST_HOLD;
 
-const BUDGET: Duration = Duration::from_millis(50);
+pub const BUDGET: Duration = Duration::from_millis(50);
 
 const fn hundredths(count: u32) -> Duration {
     Duration::from_micros(BUDGET.as_micros() as u64 / 100 * count as u64)
@@ -26,6 +26,10 @@ pub const TIME_TO_AGREE: Duration = hundredths(10);
 pub const TIME_TO_SEND: Duration = hundredths(10);
 /// The deadline is looked at only between turns. So during a hold, and in the turn that begins it, packets take no longer than this.
 pub const TURN_IN_HOLD: Duration = hundredths(10);
+/// A hold may gather this much more work than the leader expected, and still last until its deadline.
+pub const TIME_FOR_SURGE: Duration = hundredths(10);
+/// Most holds end sooner than this by themselves, so an abort would shorten no packet's wait.
+pub const USUAL_HOLD: Duration = hundredths(10);
 /// For the release to reach the destination, and for that to serve what was held.
 const TIME_TO_DELIVER: Duration = hundredths(20);
 

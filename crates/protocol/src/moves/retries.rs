@@ -4,6 +4,8 @@
 //! neither, so the move is aborted, and the leader tries again at a slower pace. But the next hop may be a tenant's host,
 //! and must not block a drain. So after [`PATIENCE`] the source gives up on it, and releases without its answer.
 //!
+//! An overloaded source is no exception. It sheds packets until its slots have moved, but those have not been accepted.
+//!
 //! If the answers come after all, the source tells the leader, since the slower pace would then gain nothing.
 //!
 //! A next hop that is dead is worth no retry, but one that only this worker's path has stalled towards is. The source
@@ -24,13 +26,6 @@ use crate::next_hop::Pending;
 const PATIENCE: Duration = Duration::from_secs(8);
 /// and has had so many tries. In a paced operation it may spend most of that time waiting for its turn.
 const LEAST_TRIES: u32 = 6;
-/// Enough to set the pace of an operation.
-const TRIES_IF_OVERLOADED: u32 = 1;
-/// While its switches stall, an overloaded worker is idle and swamped by turns. So an overload and a stall are each
-/// remembered for this long.
-const LATELY: Duration = Duration::from_secs(1);
-/// Stalling switches delay answers. A next hop that has been quiet for longer than this is about to count as silent.
-const DYING_AFTER: Duration = Duration::from_millis(350);
 /// Aborts that come closer together than this are of moves that ran side by side, and count as one try.
 const ONE_TRY: Duration = Duration::from_millis(100);
 /// Tries count together only while they come closer than this. In a paced operation the sources take turns, and
@@ -52,14 +47,9 @@ pub struct Retries {
     tries: u32,
     first_try_at: Time,
     last_try_at: Time,
-    aborted_at: Time,
-    /// The next hops that those tries were for. The silence of another has yet to be looked into.
-    retried: BTreeSet<SocketAddr>,
     inquiry: Option<Inquiry>,
     /// Each move that has lately been aborted, until when its answers are awaited, and the pings that lacked them.
     awaited: Vec<(Epoch, Time, Vec<Pending>)>,
-    overloaded_until: Time,
-    stalled_until: Time,
 }
 
 /// The unanswered pings of the last move to be aborted. The next try may come after their next hops have fallen silent,
@@ -71,16 +61,6 @@ struct Inquiry {
 }
 
 impl Retries {
-    pub fn is_overloaded(&self, now: Time) -> bool {
-        now < self.overloaded_until
-    }
-
-    /// Whether a move may be put off at all for want of an answer. The answers come through the switches, so a slower pace
-    /// brings none while those stall, and an overloaded source would shed packets for nothing.
-    pub fn may_wait(&self, now: Time) -> bool {
-        !(self.is_overloaded(now) && now < self.stalled_until)
-    }
-
     /// Whether a move that lacks these answers is to be aborted.
     pub fn try_again(&mut self, party: &mut Party, of: &Move, unanswered: Vec<Pending>) -> bool {
         let now = party.now;
@@ -93,19 +73,6 @@ impl Retries {
             unanswered.iter().for_each(|it| party.next_hops.give_up_on(it.path.via, now + GIVE_UP_FOR));
             return false;
         }
-        // A source that is overloaded sheds packets until its slots have moved. But a next hop that has answered nothing since
-        // the last abort has probably died, and its packets would wait for half a second. It will soon count as silent.
-        let will_answer = unanswered.iter().all(|it| {
-            self.retried.contains(&it.path.via) && party.next_hops.has_answered(it.path.via, self.aborted_at)
-        });
-        let is_dying = unanswered.iter().any(|it| party.next_hops.quiet_for(it.path.via) >= DYING_AFTER);
-        if !self.may_wait(now) && !is_dying
-            || self.is_overloaded(now) && self.tries > TRIES_IF_OVERLOADED && will_answer
-        {
-            return false;
-        }
-        self.aborted_at = now;
-        self.retried.extend(unanswered.iter().map(|it| it.path.via));
         party.next_hops.back_off(now, &unanswered);
         self.awaited.push((of.epoch, now + AWAIT_LATE_FOR, unanswered.clone()));
         self.inquiry = Some(Inquiry { destination: (of.destination, of.epoch), unanswered, ask_at: now });
@@ -114,18 +81,11 @@ impl Retries {
 
     pub fn note_release(&mut self) {
         self.tries = 0;
-        self.retried.clear();
     }
 
     /// Returns when to poll again.
     pub fn poll(&mut self, party: &mut Party) -> Time {
         let now = party.now;
-        if party.is_overloaded {
-            self.overloaded_until = now + LATELY;
-        }
-        if party.follows_a_stall {
-            self.stalled_until = now + LATELY;
-        }
         self.awaited.retain(|(epoch, until, pings)| {
             let was_late = now < *until && pings.iter().all(|&it| party.next_hops.was_only_late(it));
             if was_late {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use ferry_wire::Time;
+use ferry_wire::config::LONGEST_HOLD;
 use ferry_wire::event::Event;
 use ferry_wire::log::{Abort, Hold, Move};
 use ferry_wire::message::{News, Progress, Transfer};
@@ -11,8 +12,10 @@ use ferry_wire::table::Placement;
 use super::Party;
 use super::barrier::{Barrier, Verdict};
 use super::export::Export;
+use super::long_holds::{LongHolds, Surge};
 use super::retries::{self, Retries};
 use super::stragglers::Stragglers;
+use crate::pause::BUDGET;
 
 /// Slots that change as fast as they are copied are held all the same after this many more passes,
 /// unless a pause has no time for their changes.
@@ -30,6 +33,7 @@ pub struct Sending {
     pub held_since: Option<Time>,
     /// How many changes there were when it was time for the hold.
     pub left_for_hold: usize,
+    surge: Surge,
     rescue_passes: u8,
     /// How many passes over the slots have begun since the grant.
     catch_ups: u8,
@@ -93,6 +97,7 @@ impl Sending {
             barrier: Barrier::new(party, &of),
             held_since: None,
             left_for_hold: 0,
+            surge: Surge::default(),
             rescue_passes: 0,
             catch_ups: 0,
             catch_up_until: Time::NEVER,
@@ -107,10 +112,11 @@ impl Sending {
     }
 
     /// The leader's own figure for the load is up to half a second old.
-    pub fn report_pre_copy(&self, party: &mut Party) {
+    pub fn report_pre_copy(&mut self, party: &mut Party) {
         let (since, before) = self.offered;
         let busy_s = packets(party, &self.of).saturating_sub(before) as f32 * party.packet_cost_s;
         let busy_ppm = (busy_s / (party.now - since).as_secs_f32() * 1e6) as u32;
+        self.surge.reported_share = busy_ppm as f32 / 1e6;
         party.membership.tell_leader(News::Move(self.of.epoch, Progress::PreCopied { busy_ppm }));
     }
 
@@ -159,6 +165,32 @@ impl Sending {
     fn deadline(&self, party: &Party) -> Time {
         self.held_since
             .map_or(Time::NEVER, |since| since + party.membership.table().config.timing.hold_deadline)
+    }
+
+    pub fn measure_surge(&mut self, party: &Party) {
+        self.held_since.into_iter().for_each(|since| self.surge.measure(party, &self.of, since));
+    }
+
+    /// Takes what [`Self::advance`] has decided, and aborts a hold instead if that would delay some packet for too long.
+    pub fn keep_pause_short(
+        &self,
+        party: &Party,
+        step: Result<Time, End>,
+        long_holds: &mut LongHolds,
+    ) -> Result<Time, End> {
+        // No try would be short enough for a destination that is so far, which only a raised `hold_deadline` allows.
+        let Some(since) = self.held_since.filter(|_| self.copy.round_trip < LONGEST_HOLD) else {
+            return step;
+        };
+        let over_by = since + self.surge.longest_hold();
+        let is_too_long = match step {
+            Ok(at) if party.now < over_by => return Ok(at.min(over_by)),
+            Ok(_) => true,
+            // The pings of a source that has stalled leave late, and the wait for them counts from then.
+            Err(End::Release { .. }) => self.barrier.silent_wait_until(party) >= since + BUDGET,
+            Err(End::Abort(_)) => false,
+        };
+        if is_too_long && long_holds.aborts(party, since) { Err(End::Abort(Abort::Deadline)) } else { step }
     }
 
     /// Takes whatever step is due, and says when to look again, or how the move ends.

@@ -24,11 +24,6 @@ impl Calm {
         self.disturbed_until = now + CALM_AFTER;
     }
 
-    /// Whether a stall, of this worker or of a switch, has just left a backlog.
-    pub fn is_disturbed(&self, now: Time) -> bool {
-        now < self.disturbed_until
-    }
-
     /// When final copies may go on.
     pub fn at(&self) -> Time {
         self.disturbed_until.min(self.disturbed_since + LONGEST_WAIT)

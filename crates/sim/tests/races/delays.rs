@@ -338,9 +338,7 @@ fn a_burst_for_another_slot_does_not_prolong_a_hold() {
 }
 
 /// All that the hold gathers reaches the destination at once, and is more than it can work off in the rest of the pause.
-// Known issue: journal/bugs/long-turn.md
 #[test]
-#[should_panic(expected = "a step in a hold: BoundedPause")]
 fn a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms() {
     let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(2) });
     let [flow, _] = begin_a_long_hold(&mut script);
@@ -372,6 +370,42 @@ fn a_deadline_of_40_ms_keeps_a_pause_within_the_bound() {
     assert!(longer < ms(50), "a deadline of 40 ms delayed a packet by {longer:?}");
 }
 
+/// The destination is near, and stands still for 60 ms as the hold begins.
+#[test]
+fn a_raised_deadline_has_no_packet_wait_for_a_destination_that_has_stalled() {
+    let mut setup = Setup::plain(2);
+    setup.config.timing.hold_deadline = ms(100);
+    let mut script = Script::with(setup);
+    let flows = [0, 1].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
+    script.wait(s(1)).at(Cue::Held, B, Harm::Freeze, ms(60)).grow().world.checker.allow_any_delay();
+    for _ in 0..500 {
+        flows.iter().for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
+        script.wait(ms(1));
+    }
+    let delay = script.world.checker.longest_delay;
+    assert!(script.serving() == [0, 1] && delay < ms(50), "{delay:?}");
+    script.end();
+}
+
+/// Every hold meets the same surge.
+#[test]
+fn a_slot_moves_in_the_end_though_every_try_is_too_long() {
+    let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(2) });
+    let flows = begin_a_long_hold(&mut script);
+    let count = |script: &Script, word| script.world.transcript.to_string().matches(word).count();
+    let (mut holds, until) = (0, script.world.now + s(2));
+    while script.world.now < until {
+        if count(&script, " holds ") > holds {
+            holds += 1;
+            assert_eq!(script.world.pace(200, |traffic, nth| traffic.talk(flows[nth % 2], CLIENT)), Ok(()));
+        }
+        flows.iter().for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
+        script.wait(ms(2));
+    }
+    assert_eq!((count(&script, " resumes "), script.serving()), (3, vec![0, 1]));
+    script.end();
+}
+
 /// The path from the source may be as long as the deadline, and nothing shows that it is not.
 // Known issue: journal/bugs/deadline-40.md
 #[test]
@@ -385,9 +419,7 @@ fn so_does_a_longer_one_towards_a_silent_next_hop() {
 
 /// Just before its deadline the source gets 64 packets at once, as when it is also a destination and is sent what was
 /// held for it. A turn may always take that many. Without them the hold just fits.
-// Known issue: journal/bugs/long-turn.md
 #[test]
-#[should_panic(expected = "a late release delayed a packet")]
 fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms() {
     // The burst must come in the last moments of the hold.
     // On a ring the held packets may have used up the window by then. So it is also tried with rings too small to open.
@@ -406,9 +438,7 @@ fn one_turn_of_dear_packets_at_the_deadline_delays_no_held_packet_by_over_50_ms(
 }
 
 /// Both slots were quiet when they were installed, so the leader granted both moves. Either step alone would fit.
-// Known issue: journal/bugs/long-turn.md
 #[test]
-#[should_panic(expected = "two holds for one destination delayed a packet")]
 fn a_step_in_two_holds_for_one_destination_delays_no_packet_by_over_50_ms() {
     let [one, both] = [1, 2].map(|stepping| {
         let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(6) });
