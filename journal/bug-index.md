@@ -250,7 +250,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [large-hand-over](bugs/large-hand-over.md): a slot whose flows change faster than they are copied was paused for too long, or did not move
 - [late-abort](bugs/late-abort.md) (**open**): a hold's abort came too late for a small store, and the switch dropped packets
 - [long-linger](bugs/long-linger.md) (**open**): a hold comes on top of a doubled linger
-- [long-turn](bugs/long-turn.md) (**open**): a worker with dear packets paused a flow for over 50 ms
+- [long-turn](bugs/long-turn.md): a worker with dear packets paused a flow for over 50 ms
 - [lost-forward](bugs/lost-forward.md): in a large tier, a held packet whose forward was lost came up to 91 ms late
 - [move-burst](bugs/move-burst.md) (**open**): a move's own burst overflows a short queue between nodes
 - [one-way-narrow](bugs/one-way-narrow.md): no slot moves to an instance whose way back is narrow
@@ -340,6 +340,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [full-link-blocks-drain](bugs/full-link-blocks-drain.md): traffic that fills a slow link keeps an instance from draining
 - [hop-flap](bugs/hop-flap.md) (**open**): a cut from the switches moves flows between healthy next hops
 - [late-agreement](bugs/late-agreement.md): a late next hop and a short wait for a core abort a move
+- [late-answer](bugs/late-answer.md) (**open**): a move delays the packets for a next hop that is slow to answer an echo by half a second
 - [link-flap](bugs/link-flap.md): a link that drops for half a second loses thousands of accepted packets
 - [lost-mtu-probe](bugs/lost-mtu-probe.md): one lost probe makes a route's MTU too small
 - [many-hops](bugs/many-hops.md) (**open**): with 1,000 next hops, a move delays packets by 70 to 211 ms, and sheds on an idle tier
@@ -391,7 +392,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [lapsed-over-limit](bugs/lapsed-over-limit.md): Beside a dead switch, a tenant or a VIP could have any number of flows
 - [largest-datagram](bugs/largest-datagram.md) (**open**): the longest packets that IP allows are dropped
 - [late-ack-splits-stall](bugs/late-ack-splits-stall.md): a dead worker's late acknowledgements had packets shed
-- [late-answer](bugs/late-answer.md) (**open**): a move delays the packets for a next hop that is slow to answer an echo by half a second
 - [late-word](bugs/late-word.md): a switch sheds by a word that is older than it knows
 - [limit-after-death](bugs/limit-after-death.md) (**open**): after a death, a VIP refuses its returning clients at 70% of its limit
 - [limit-creeps](bugs/limit-creeps.md): Every rescale let a full VIP go further past its `max_flows`
@@ -406,6 +406,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [over-limit](bugs/over-limit.md) (**open**): a VIP whose `max_flows` is below the number of slots exceeds it, and refuses early
 - [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [overloaded-hold](bugs/overloaded-hold.md): a hold that waits out its deadline in an overload delays packets by over 250 ms
+- [overloaded-release](bugs/overloaded-release.md): an overloaded source released its slots though a sound next hop had not answered
 - [overtaken-word](bugs/overtaken-word.md): a switch shed on an acknowledgement that later ones had overtaken
 - [own-ports-count-as-shared](bugs/own-ports-count-as-shared.md): one tenant's own ports made the shared ones seem short
 - [parked-heavy-sender](bugs/parked-heavy-sender.md): light senders are shed while a heavy sender's slot is parked
