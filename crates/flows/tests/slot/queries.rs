@@ -763,7 +763,11 @@ fn a_lookup_whose_query_leaves_late_waits_for_its_answer_from_then() {
         let began = tier.cx.now;
         let public = tier.maps(&datagram(TENANT, DNS, &dns(7, false)));
         tier.cx.now = began + SECOND * 135;
-        tier.slots[0].renew_for_late_sends(&(began + SECOND * translated_at..=began + SECOND * 5), &tier.cx);
+        tier.slots[0].renew_for_late_sends(
+            &(began + SECOND * translated_at..=began + SECOND * 5),
+            tier.cx.now,
+            &tier.cx.policy,
+        );
         tier.cx.now = tier.cx.now + SECOND * 9;
         let (verdict, _) =
             process(&mut tier.slots[0], &mut tier.cx, Outside, &datagram(DNS, public, &dns(7, true)));

@@ -7,6 +7,8 @@
 
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, SocketAddrV4};
+use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use ferry_flows::PortNote;
 use ferry_wire::message::UnloggedFlow;
@@ -14,6 +16,9 @@ use ferry_wire::packet::{Protocol, icmp, ipv4};
 use ferry_wire::survey::Ends;
 use ferry_wire::{SlotId, Time};
 use foldhash::HashMap;
+
+use super::held_for_order::LONGEST_WAIT;
+use crate::timing::before;
 
 /// With more than this in all, the flow that has the most is refused.
 const MOST_BYTES: usize = 64 << 20;
@@ -23,6 +28,16 @@ const MOST_BYTES_IN_MOVE: usize = 1 << 20;
 const OVERHEAD_BYTES: usize = 128;
 /// A turn lets this many more packets go than it has kept, so that open flows do not wait behind them all.
 const LET_GO_PER_TURN: usize = 256;
+/// The NAT log may keep a packet this long. The flows of packets that could not be sent for longer are renewed.
+const RENEW_AFTER: Duration = Duration::from_secs(1);
+
+/// When the packets were translated that may be waiting, if none could be sent since `stopped_at`. None while that is too
+/// recent for their flows to need renewing.
+#[inline]
+pub fn translated_before_stop(stopped_at: Time, now: Time) -> Option<RangeInclusive<Time>> {
+    // While a worker can send, nothing waits for longer than these together.
+    (now - stopped_at >= RENEW_AFTER).then(|| before(stopped_at, RENEW_AFTER + LONGEST_WAIT)..=stopped_at)
+}
 
 #[derive(Default)]
 pub struct Unlogged {

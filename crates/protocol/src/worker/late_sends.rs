@@ -1,19 +1,12 @@
 //! A worker that stands still, or has no lease, keeps the packets that it has translated, and sends them when it can. Their flows
 //! must then still be there for the answers, so it renews those before it does anything else.
 
-use std::time::Duration;
-
 use ferry_flows::Context;
 use ferry_wire::Time;
 
 use crate::next_hop::egress::Egress;
-use crate::next_hop::held_for_order::LONGEST_WAIT;
+use crate::next_hop::unlogged::translated_before_stop;
 use crate::slots::Slots;
-use crate::timing::before;
-
-/// A worker that has been unable to send for so long renews those flows, and again after each such time. The NAT log may keep a
-/// packet this long in any case.
-const RENEW_AFTER: Duration = Duration::from_secs(1);
 
 pub struct LateSends {
     /// When it could last send, or last renewed the flows.
@@ -41,15 +34,11 @@ impl LateSends {
     /// Call it whenever `cx.now` has advanced, before any flow can be found to have timed out.
     #[inline]
     pub fn renew_flows(&mut self, egress: &Egress, slots: &mut Slots, cx: &Context) {
-        if cx.now - self.settled_at < RENEW_AFTER {
-            return;
-        }
-        let stopped_at = std::mem::replace(&mut self.settled_at, cx.now);
+        let Some(translated) = translated_before_stop(self.settled_at, cx.now) else { return };
+        self.settled_at = cx.now;
         if self.with_driver > 0 || egress.has_packets() {
-            // While the worker can send, nothing waits for longer than these together.
-            let translated = before(stopped_at, RENEW_AFTER + LONGEST_WAIT)..=stopped_at;
             for slot in Vec::from_iter(slots.owned()) {
-                slots.change(slot, |flows| flows.renew_for_late_sends(&translated, cx));
+                slots.change(slot, |flows| flows.renew_for_late_sends(&translated, cx.now, &cx.policy));
             }
         }
     }

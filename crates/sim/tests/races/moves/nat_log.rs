@@ -232,3 +232,19 @@ fn a_packet_that_waited_through_a_freeze_leaves_with_its_flow_still_open_for_the
     script.world.traffic.talk_both_ways(flow);
     assert_eq!((script.wait(s(1)).counter(A, "refused_total"), script.counter(A, "dropped_total")), (0, 0));
 }
+
+/// The destination has the packet from the final copy, and both workers stand still before it has read the release.
+#[test]
+fn so_does_one_that_a_move_has_taken_along() {
+    let mut script = logging(ms(20));
+    script.world.talking = false;
+    stall(script.now(&[C], Harm::Crash, FOR_GOOD).wait(s(5)), A, ms(500));
+    let freeze = script.world.setup.config.timeouts.udp * 2;
+    let flows = [0, 1].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
+    script.at(Cue::Released, B, Harm::Freeze, freeze).wait(ms(3)).grow().wait(ms(100));
+    assert!(script.world.transcript.to_string().contains(" releases ") && script.counter(B, "slots") == 0);
+    script.now(&[A], Harm::Freeze, freeze - ms(100)).wait(freeze + s(1));
+    assert_eq!(script.counter(B, "slots"), 1);
+    assert!(flows.iter().all(|&flow| script.world.traffic.is_answered(flow)));
+    assert_eq!((script.counter(B, "refused_total"), script.counter(B, "dropped_total")), (0, 0));
+}
