@@ -140,8 +140,7 @@ impl<S: Socket> Egress<S> {
                 }
             }
             let errors = self.counts.send_errors;
-            let allowed = path.follow_neighbour(now, &self.ports[id.source_port()], id.via);
-            let mut left = allowed;
+            let may_offer = path.follow_neighbour(now, &mut self.ports[id.source_port()], id.via);
             let socket = path.socket.as_mut().unwrap_or(&mut self.ports[id.source_port()]);
             let fresh =
                 path.fresh.iter().map(|(at, charges)| (out.egress.get(*at), &out.charges[charges.clone()]));
@@ -151,27 +150,17 @@ impl<S: Socket> Egress<S> {
                 fresh,
                 machine,
                 |datagrams: &mut dyn Iterator<Item = Datagram>| {
-                    let mut outgoing = datagrams.map(|(flow, bytes)| Outgoing {
+                    if !may_offer {
+                        return Untaken { refused: (0..datagrams.count()).collect(), failed: Vec::new() };
+                    }
+                    let outgoing = datagrams.map(|(flow, bytes)| Outgoing {
                         is_ecn_capable: edge::is_ecn_capable(bytes),
                         ..Outgoing::of_flow(id.via, flow, bytes)
                     });
-                    if allowed == usize::MAX {
-                        let refused = socket.offer(outgoing, &is_leased, &mut self.counts);
-                        return Untaken { refused, failed: socket.take_failed() };
-                    }
-                    let first = Vec::from_iter(outgoing.by_ref().take(left));
-                    let sent =
-                        first.len() - socket.offer(first.iter().copied(), &is_leased, &mut self.counts).len();
-                    left -= sent;
-                    Untaken {
-                        refused: (sent..first.len() + outgoing.count()).collect(),
-                        failed: socket.take_failed(),
-                    }
+                    let refused = socket.offer(outgoing, &is_leased, &mut self.counts);
+                    Untaken { refused, failed: socket.take_failed() }
                 },
             );
-            if left < allowed {
-                path.note_first_sent(&self.ports[id.source_port()], id.via);
-            }
             path.give_back();
             let socket = path.socket.as_ref().unwrap_or(&self.ports[id.source_port()]);
             // Each probe of a next hop is an occasion to ask. If a router has refused one, its retransmission is the next.

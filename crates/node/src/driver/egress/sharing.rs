@@ -2,6 +2,7 @@
 //!
 //! A shared socket cannot tell whose datagrams the kernel still has. So the path asks the kernel's neighbour table, and keeps
 //! its datagrams until that has the address. If nothing has made the kernel look for it, the path borrows a socket for that.
+//! With none to borrow, it sends a datagram that carries no packet, and that the kernel may therefore discard.
 
 use std::net::SocketAddr;
 use std::time::Duration;
@@ -46,34 +47,28 @@ impl<S: Socket> Path<S> {
         }
     }
 
-    /// Gives how many datagrams the path may offer in this turn.
-    pub(super) fn follow_neighbour(&mut self, now: Time, shared: &S, via: SocketAddr) -> usize {
+    /// Whether the path may offer its datagrams in this turn.
+    pub(super) fn follow_neighbour(&mut self, now: Time, shared: &mut S, via: SocketAddr) -> bool {
         self.give_back();
-        let Sharing::AskAt(at) = self.sharing else { return usize::MAX };
-        if now < at {
-            return 0;
+        if matches!(self.sharing, Sharing::AskAt(at) if now >= at) {
+            self.sharing = match shared.link_address(via) {
+                LinkAddress::Known => Sharing::Known,
+                LinkAddress::Sought => Sharing::AskAt(now + ASK_EVERY),
+                LinkAddress::Missing => self.seek_neighbour(now, shared, via),
+            };
         }
-        let (sharing, datagrams) = match shared.link_address(via) {
-            LinkAddress::Known => (Sharing::Known, usize::MAX),
-            LinkAddress::Sought => (Sharing::AskAt(now + ASK_EVERY), 0),
-            LinkAddress::Missing => {
-                self.socket = shared.lend_another();
-                // With none to borrow, one datagram must take its chance.
-                if self.socket.is_some() {
-                    (Sharing::Borrowed, usize::MAX)
-                } else {
-                    (Sharing::AskAt(Time::ZERO), 1)
-                }
-            }
-        };
-        self.sharing = sharing;
-        datagrams
+        !matches!(self.sharing, Sharing::AskAt(_))
     }
 
-    /// That one datagram has left. If the kernel does not look for an address now, the device needs none, as a tunnel does not.
-    pub(super) fn note_first_sent(&mut self, shared: &S, via: SocketAddr) {
-        if shared.link_address(via) != LinkAddress::Sought {
-            self.sharing = Sharing::Known;
+    fn seek_neighbour(&mut self, now: Time, shared: &mut S, via: SocketAddr) -> Sharing {
+        self.socket = shared.lend_another();
+        if self.socket.is_some() {
+            return Sharing::Borrowed;
+        }
+        // If the kernel does not look for an address even then, the device needs none, as a tunnel does not.
+        match shared.solicit(via) && shared.link_address(via) != LinkAddress::Sought {
+            true => Sharing::Known,
+            false => Sharing::AskAt(now + ASK_EVERY),
         }
     }
 }

@@ -21,6 +21,10 @@ pub trait Socket: Sized {
     /// See [`LinkAddresses::of`].
     fn link_address(&self, to: SocketAddr) -> LinkAddress;
 
+    /// Makes the kernel look for a next hop's link address, by sending it one byte, which is too short to be read as a packet.
+    /// False if the socket is full.
+    fn solicit(&mut self, to: SocketAddr) -> bool;
+
     /// Keeps the thread on one core for a turn's offers, if those need that. These are the sockets that paths share.
     fn stay(_shared: &[Self]) -> Option<Stay> {
         None
@@ -101,6 +105,13 @@ impl Socket for PathSocket {
         self.link_addresses.of(self.from, to)
     }
 
+    fn solicit(&mut self, to: SocketAddr) -> bool {
+        let datagram = std::iter::once(Outgoing::of_flow(to, None, &[0]));
+        let is_taken = self.udp.offer(datagram, &|| true, &mut UdpCounts::default()).is_empty();
+        self.udp.take_failed();
+        is_taken
+    }
+
     /// One dead next hop would keep a shared socket from emptying, so the thread goes back to where that last sent from.
     fn stay(shared: &[Self]) -> Option<Stay> {
         let here = shared.iter().any(|it| it.udp.minds_its_core()).then(sys::current_core)?;
@@ -160,6 +171,13 @@ mod tests {
     fn the_socket_that_paths_share_is_connected_and_so_keeps_to_one_transmit_queue() {
         let shared = reserve([127, 0, 0, 1].into()).unwrap();
         assert!(socket2::SockRef::from(&shared.udp.as_fd()).peer_addr().is_ok());
+    }
+
+    #[test]
+    fn a_solicitation_is_one_byte_for_the_next_hop() {
+        let next_hop = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        assert!(reserve([127, 0, 0, 1].into()).unwrap().solicit(next_hop.local_addr().unwrap()));
+        assert_eq!(next_hop.recv(&mut [0; 8]).unwrap(), 1);
     }
 
     /// `MSG_MORE` keeps a datagram in the socket, as a dead next hop does.

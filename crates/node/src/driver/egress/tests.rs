@@ -17,6 +17,8 @@ const PACKET_BYTES: usize = 1000;
 /// How many packets the link carries in a turn, and so one percent of its rate is one of them.
 const LINK_PACKETS: usize = 100;
 const SOCKET_PACKETS: usize = 128;
+/// In place of a packet's number.
+const NO_PACKET: u32 = u32::MAX;
 
 const fn ms(milliseconds: u64) -> Duration {
     Duration::from_millis(milliseconds)
@@ -75,6 +77,12 @@ impl Socket for Fake {
             true if self.0.device.borrow().is_empty() => LinkAddress::Missing,
             true => LinkAddress::Sought,
         }
+    }
+
+    fn solicit(&mut self, _: SocketAddr) -> bool {
+        self.0.queued.borrow_mut()[self.1] += 1;
+        self.0.device.borrow_mut().push_back((self.1, NO_PACKET));
+        true
     }
 
     fn knows_neighbour(&self) -> bool {
@@ -217,6 +225,9 @@ impl Bench {
         for _ in 0..span.as_millis() as usize * self.link_packets {
             let Some((socket, number)) = self.host.device.borrow_mut().pop_front() else { break };
             self.host.queued.borrow_mut()[socket] -= 1;
+            if number == NO_PACKET {
+                continue;
+            }
             let (port, given_at) = self.given[number as usize];
             assert!(self.last.insert(port, number) < Some(number), "out of order");
             (self.arrived, self.last_delay) = (self.arrived + 1, self.host.now.get() - given_at);
@@ -515,9 +526,7 @@ fn so_it_is_on_a_borrowed_socket_which_is_then_given_back() {
     assert!(bench.egress.paths[&path(0)].socket.is_none());
 }
 
-// Known issue: journal/bugs/shared-socket-arp.md
 #[test]
-#[should_panic(expected = "the discarded packet was not sent again")]
 fn so_it_is_with_no_socket_left_to_borrow() {
     let mut bench = Bench::new(&[0]);
     bench.host.descriptors.set(0);
