@@ -2,16 +2,17 @@
 status = "open"
 severity = "low"
 harm = "lost packets"
-summary = "A tier that has kept a very small retransmit buffer from an old release can drop packets in a move."
+summary = "Until its upgrade is finalized, a tier that has kept a very small retransmit buffer from an old release can drop packets in a move."
 breaks = ["B15"]
-when = "A tier or a backup from before format 7 has a `limits.switch_store_total` of 512 KiB or less, which a file may no longer set. A slot of about 500 Mbit/s moves, and a datagram takes about a millisecond between its switch and its worker, which share a host."
+when = "A tier or a backup from before format 7 has a `limits.switch_store_total` of 512 KiB or less, which a file may no longer set, and is still in format 9. A slot of about 500 Mbit/s moves, and a datagram takes about a millisecond between its switch and its worker, which share a host."
 effect = "The move aborts too late, and the switch drops packets: 156 in the worst run."
 remedy = "Set `limits.switch_store_total` to 32 MiB or more, and `limits.switch_store` to 4 MiB or more."
 +++
 
 # late-abort: a hold's abort came too late for a small store, and the switch dropped packets
 
-Mended for new tiers, by refusing a `limits.switch_store_total` of under 32 MiB, and a `limits.switch_store` of under 4 MiB. The drops needed a fifth of the total to arrive while one datagram crossed the host, which at that size takes over 50 Gbit/s in one slot. A tier that already runs with less keeps it, and the bug.
+Mended for new tiers, by refusing a `limits.switch_store_total` of under 32 MiB, and a `limits.switch_store` of under 4 MiB. The drops needed a fifth of the total to arrive while one datagram crossed the host, which at that size takes over 50 Gbit/s in one slot. A tier that already runs with less keeps it, and the bug, until its upgrade:
+`ferry upgrade finalize` refuses while the total is under 32 MiB, so no tier of format 10 has it (`nor_is_it_while_the_tier_has_a_retransmit_buffer_that_a_move_could_fill` in `crates/protocol/tests/rules/coordinator.rs`).
 It was once counted as mended, with its test's buffer enlarged. With the old buffer, the moves at 0.9, 1.2, 1.4 and 1.6 ms drop 0, 0, 3 and 156 packets, and none is dropped without a move.
 To raise such a tier's limits unasked was considered, and not built: a switch would take more memory than its operator allowed.
 

@@ -170,16 +170,20 @@ const LEAST_STORE_TOTAL: ByteSize = ByteSize::mib(32);
 /// And for each worker, as much as a link may have on its way.
 const LEAST_STORE: ByteSize = ByteSize::mib(4);
 
+fn require_store(key: &'static str, size: ByteSize, least: ByteSize) -> Checked {
+    require(size >= least, key, format!("must be at least {least}, or a move could fill it and drop packets"))
+}
+
 impl Limits {
     /// What is asked of limits in a file. A tier that already runs with less, or a backup of one, stays valid.
     pub(crate) fn validate_new(&self) -> Checked {
-        let fix = |least| format!("must be at least {least}, or a move could fill it and drop packets");
-        require(self.switch_store >= LEAST_STORE, "limits.switch_store", fix(LEAST_STORE))?;
-        require(
-            self.switch_store_total >= LEAST_STORE_TOTAL,
-            "limits.switch_store_total",
-            fix(LEAST_STORE_TOTAL),
-        )
+        require_store("limits.switch_store", self.switch_store, LEAST_STORE)?;
+        self.validate_store_total()
+    }
+
+    /// Such a tier must raise this one before it finalizes an upgrade.
+    pub fn validate_store_total(&self) -> Checked {
+        require_store("limits.switch_store_total", self.switch_store_total, LEAST_STORE_TOTAL)
     }
 
     pub fn validate(&self) -> Checked {

@@ -36,6 +36,8 @@ pub fn finalize(context: &LeaderContext, format: u8) -> Result<Vec<Record>, Stri
     let mut upgrade = progress(context);
     upgrade.nodes.push(NodeFormats { node: "the leader".into(), formats: Some(ferry_wire::FORMATS) });
     upgrade.check(format)?;
+    let limits = table.config.limits.validate_store_total();
+    limits.map_err(|error| format!("{error}; raise it with `ferry config`, and finalize again"))?;
     // It may have been rolled back, and have recovered from its disk where only the workers hear it.
     let timing = context.cluster.timing();
     if let Some((id, _)) =
