@@ -8,6 +8,7 @@ use std::str::FromStr;
 use anyhow::{Context, Result, ensure};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::ParsedCertificate;
 use rustls::sign::CertifiedKey;
 
 use crate::keys::{self, Role};
@@ -75,6 +76,12 @@ fn read_identity(certificate: &Path, key: &Path) -> Result<(String, String)> {
         "--log-cert: `ferry keys` made this certificate. With `ferry log-member`, leave out --log-ca, --log-cert, \
          --log-key and --log-prefix. For an etcd cluster of your own, give a certificate of its own authority"
     );
+    ParsedCertificate::try_from(&chain[0]).with_context(|| {
+        format!(
+            "--log-cert: {} must be a certificate of X.509 version 3, as one with extensions is",
+            certificate.display()
+        )
+    })?;
     let (key_text, key) = (keys::read_text(key).context("--log-key")?, key.display());
     let parsed = PrivateKeyDer::from_pem_slice(key_text.as_bytes())
         .with_context(|| format!("--log-key: {key} must hold a private key in PEM, with no passphrase"))?;
@@ -133,6 +140,29 @@ impl fmt::Display for Address {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// As `openssl x509 -req` makes it if it is given no extensions.
+    const VERSION_1: &str = "\
+-----BEGIN CERTIFICATE-----
+MIIBHTCBxQIUS3Ni8naZV78LG06z4zGprdv9SrgwCgYIKoZIzj0EAwIwETEPMA0G
+A1UEAwwGY2xpZW50MCAXDTI3MDExMDIwMDgzMVoYDzIxMjYxMjE3MjAwODMxWjAR
+MQ8wDQYDVQQDDAZjbGllbnQwWTATBgcqhkjOPQIBBggqhkjOPQMBBwNCAATlGIgG
+R/G6vdaEftSAX/T+hGj8andJ4moPYiYQYS6TfVaaUpadTPNX6Uqkev1IeuaL3Jhv
+ZVndktrAKTi4q3gyMAoGCCqGSM49BAMCA0cAMEQCIE+BwYWvmc408Tv5kdJicWYP
+WwZ6qyLd3LueIyEd6/qFAiA77W1zndsxx7HVuDpBw+PPEyWf9ZGU/HpXyB6wDDOW
+eg==
+-----END CERTIFICATE-----
+";
+
+    #[test]
+    fn a_certificate_of_version_1_is_blamed_and_not_its_key() {
+        let dir = tempfile::tempdir().unwrap();
+        let [certificate, key] = ["client.pem", "client.key"].map(|name| dir.path().join(name));
+        std::fs::write(&certificate, VERSION_1).unwrap();
+        std::fs::write(&key, rcgen::KeyPair::generate().unwrap().serialize_pem()).unwrap();
+        let error = read_identity(&certificate, &key).unwrap_err().to_string();
+        assert!(error.starts_with("--log-cert") && error.contains("version 3"), "{error}");
+    }
 
     #[test]
     fn an_address_may_be_written_as_etcd_writes_it() {
