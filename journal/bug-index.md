@@ -356,7 +356,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [oversize-bundle](bugs/oversize-bundle.md): edge bundles exceed the path's MTU
 - [release-before-sent](bugs/release-before-sent.md): a source releases while its last packets are still on its own host
 - [shared-check](bugs/shared-check.md) (**open**): one tenant's router decides a next hop's health for all
-- [shared-socket-arp](bugs/shared-socket-arp.md) (**open**): paths that share a socket do not wait for ARP
+- [shared-socket-arp](bugs/shared-socket-arp.md): paths that share a socket do not wait for ARP
 - [slow-to-drop](bugs/slow-to-drop.md) (**open**): a link that has just become full queues for a second before it drops
 - [spoilt-health-check](bugs/spoilt-health-check.md): one route spoils the health check of another
 - [squatted-ports](bugs/squatted-ports.md): any user of an instance's host can make it drop accepted packets
