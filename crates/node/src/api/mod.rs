@@ -26,6 +26,7 @@ mod tests;
 mod traffic;
 mod unconfirmed;
 mod upgrade;
+mod viewers;
 mod vips;
 
 use std::net::SocketAddr;

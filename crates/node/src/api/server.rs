@@ -26,12 +26,14 @@ use super::bounds::{MAX_BODY_BYTES, READ_TIMEOUT};
 use super::crowding::{Caller, Standing, announcement, first_to_go};
 use super::failure::Failure;
 use super::looking::Coordinators;
+use super::viewers::{self, Viewers};
 use super::{Endpoint, KeySources, auth, page, relay, routes, unconfirmed};
 use crate::keys::{KeySet, Keys, Token};
 use crate::log::{Access, Trouble};
 use crate::streams::Target;
 
 const MAX_HEAD_BYTES: usize = 16 << 10;
+const UNREAD_TIMEOUT: Duration = Duration::from_secs(30);
 pub const MAX_CONNECTIONS: usize = 256;
 
 pub struct Server {
@@ -57,13 +59,16 @@ impl Server {
             })
         });
         let endpoints: Arc<[_]> = endpoints.collect::<Result<_>>()?;
+        let viewers = Viewers::start()?;
         let router = routes::router(Asker::new(deliver))
             .route_layer(Extension(Coordinators(coordinators)))
             .route_layer(Extension(endpoints.clone()))
             .route_layer(Extension(sources))
             .route_layer(from_fn(unconfirmed::check))
             .route_layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
+            .route_layer(from_fn_with_state(viewers.clone(), viewers::answer_apart))
             .route_layer(from_fn_with_state((endpoints, log), relay::to_leader))
+            .route_layer(from_fn_with_state(viewers, viewers::limit_unread))
             .route_layer(from_fn_with_state(keys.clone(), auth::check))
             .route("/openapi.json", get(async || Json(routes::document())))
             .merge(page::router())
@@ -128,6 +133,8 @@ fn announcements(keys: &KeySet) -> impl Iterator<Item = Vec<u8>> {
 
 async fn converse(stream: TcpStream, keys: Arc<KeySet>, router: Router, caller: Caller) -> Result<()> {
     stream.set_nodelay(true)?;
+    // A client that reads nothing for so long is cut off, and its answer is dropped.
+    SockRef::from(&stream).set_tcp_user_timeout(Some(UNREAD_TIMEOUT))?;
     timeout(READ_TIMEOUT, stream.peek(&mut [0])).await??;
     caller.note(Standing::Unknown);
     if page::is_plain_and_local(&stream).await? {
@@ -150,5 +157,7 @@ async fn converse(stream: TcpStream, keys: Arc<KeySet>, router: Router, caller: 
 async fn speak_http(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router) -> Result<()> {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(READ_TIMEOUT).max_buf_size(MAX_HEAD_BYTES);
+    // Otherwise an answer would be copied, and would seem to have been written.
+    http.writev(true);
     Ok(http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)).await?)
 }
