@@ -156,6 +156,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [traffic-vip-form](bugs/traffic-vip-form.md): `ferry traffic --vip` rejected the form that it prints
 - [unconfirmed-in-force](bugs/unconfirmed-in-force.md): a change was called in force while the nodes of a lost log ignored it
 - [viewer-memory](bugs/viewer-memory.md): a viewer could exhaust a coordinator's memory
+- [viewer-stalls](bugs/viewer-stalls.md): a viewer's large answers keep operators out, and can use up a coordinator's memory
 
 ## Configuration
 
