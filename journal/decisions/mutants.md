@@ -86,4 +86,16 @@ Eighteen fail their tests. These five survive, and it has not been traced whethe
 - A slot's new owner logs its forwards.
 - An overloaded source retries once, which sets the pace.
 
-So `make mutants` does not pass, and the other 950 rules have no current result.
+So `make mutants` did not pass, and the other 950 rules had no result.
+
+## What became of those five
+
+This is by reading. **None has been run since**, and the whole list [still has no result](../bugs/lenient-checks.md).
+
+| rule | why it survived | now |
+| --- | --- | --- |
+| A switch passes on which switches are ready | Not traced | A direct test |
+| A turn sends only a few barrier pings | The mutant left the array's limit in place | A mutant that sends all the repeats that are due, and the same test |
+| A switch's linger leaves room for a hold | Not traced | The direct test of the two thresholds. The race stays |
+| A slot's new owner logs its forwards | Not traced | A new test |
+| An overloaded source retries once | | The rule is gone, since such a source now retries as any other does |

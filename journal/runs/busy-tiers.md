@@ -18,6 +18,7 @@ A plain packet costs a worker 1.9 to 2.7 µs there, so one carries about 400,000
 | `bad-evening` | invalid | invalid | The runner again. |
 
 The heaviest flows of `heavy-flows`, `far-log`, `hot-worker` and `bad-evening` were then made lighter, so that the runner can offer them and no worker is full. No limit changed, and `dying-leaders` is as it was, so its 104 ms stands as a failure.
+The four first forms have since been put back beside them, as `scenarios/busy/*-heavier.toml`, and [have yet to pass](../bugs/heavier-busy-tiers.md).
 
 | scenario | at first: `pps`, `flow_zipf`, heavy flows | now |
 | --- | --- | --- |
