@@ -23,6 +23,8 @@ That shows only that a forger can end the connection at its ends. It does not sh
 The tier also makes the guess cheaper by a small factor: it goes by the largest window ever offered, on both sides of the true number. To probe both ends before forgetting a record has not been tried.
 It would not be enough by itself, since the same forger can move the record's numbers until true segments no longer fit.
 
+A second independent reading agrees that this is no limit. A NAT that never ended a flow for what its segments say, and checked no window, would keep the marked test's connection until its idle timeout. It would pay with ports, which rank below open flows.
+
 ## How it showed
 
 One sweep of 32,768 resets at each port. 3 of 8 idle connections were reset at their next packet, 280 s later. Through the kernel's NAT 4 were.

@@ -28,6 +28,9 @@ That message is new in format 8, and a restarted switch forgets it. So a new lea
 
 A spare that reaches nobody still looks just like one that has crashed. The first scene is still unexplained.
 
+An independent reading does not accept that as a limit. The two look alike only until the instance starts again: it could leave a note on its host as it exits, and say so when it next joins. Nor need the status say that it has *failed*, when all that is known is that it was not heard to leave.
+Neither was built, and no argument covers the first scene.
+
 ## Cost
 A spare that really crashes while there is no leader, or in a leader's first two seconds, is excused too. Its next crash counts.
 

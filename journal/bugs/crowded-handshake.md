@@ -39,3 +39,10 @@ A pass over the connections for each newcomer, while there are 256. The announce
 ## Known issue
 A stock client, such as curl, sends nothing before the end of its handshake that an attacker could not send. If the flood comes from its address too, or from as many addresses as there are places, no server can tell them apart.
 A server has finite room, so whichever it closes or turns away is as likely to be that client's as any other. More room only asks for a faster flood. Let only operators' networks reach the API.
+
+An independent reading does not accept that as a limit, for two reasons.
+
+- A stock client can send a secret in its first message. curl sends whatever server name it is given, so a name that is derived from the token would serve as `ferry`'s protocol name does.
+- A flood can be no faster than the link. A gigabit carries about half a million new connections a second, so room for 100,000 outlasts a handshake of 200 ms. That is a matter of some hundreds of megabytes. Today a few hundred connections are enough.
+
+Neither was built, and the figures are arithmetic.

@@ -33,8 +33,15 @@ The edge is plain VXLAN: the router sends each packet once, to one switch, and n
 In the second, the packet never comes, and the host loses power at the same moment. Every other node receives the same messages in both runs, so the tier sends the same in both. It cannot send the packet in the second, so it loses it in the first.
 No design escapes this, since there is always a first host and a time before it has passed anything on.
 
-That proves a limit for the time that one hop takes, and no more. Ferry's exposure is longer by choice in three ways: a packet may wait up to `linger` to share a datagram, it may wait for a worker that is behind or out of reach,
+That proves a limit for a host that dies, for the time that one hop takes, and no more. Ferry's exposure is longer by choice in three ways: a packet may wait up to `linger` to share a datagram, it may wait for a worker that is behind or out of reach,
 and a worker drops what it has set aside when the switch dies. The first is a trade for CPU that the operator can undo. The other two need a second fault or an overload.
+
+A second independent reading also rejects the whole entry as a limit, though copies on other hosts are ruled out. Two better systems need no such copy:
+
+- If only the process crashes, its host still has the packets. A store in shared memory, and an edge socket that the supervisor holds, would give them to the next process. The NAT log's spool already outlasts a crash in that way.
+- A worker that has a dead switch's packets could process them before it gives up on that switch. They are on a living host, so no argument about the first host covers them.
+
+Neither was built.
 
 ## Cost
 None. But the fix for [outlived-switch](outlived-switch.md) drops a few more.

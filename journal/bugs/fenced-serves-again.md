@@ -18,7 +18,9 @@ An independent test at 2c715550 froze an instance until it was failed over, and 
 ## Cause
 No node that knows of the fence is heard, so the tier sees just what it would after a power cut. If the successor is alive behind a partition, in a second running copy of the tier, the slots have two owners. That has not been run.
 
-[witness-gaps](witness-gaps.md#what-no-rule-can-prevent) argues that any rule against this needs an operator after every power cut. So it may be a limit. It is listed as a bug until that argument has been checked independently.
+[witness-gaps](witness-gaps.md#what-no-rule-can-prevent) argues that any rule against this needs an operator after every power cut. An independent reading found that its two runs do look alike, but that the conclusion says too much.
+In both runs the instance has outlived the log and the switches. After a power cut of the whole site it has not, and has no flows to bring back. So a rule could ask for `ferry confirm`, or start the slots empty, only when an instance has run on through such a restart.
+That would cost those flows, or a wait for the operator, whenever just the control hosts lose power. It is a choice between a right answer and open flows, which was made for the flows. So this stays a bug.
 [The model](../decisions/resumption.md) behind the present rule leaves out moves, changes of voters and late messages.
 
 ## Tests

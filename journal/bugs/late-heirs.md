@@ -59,6 +59,8 @@ The three arguments that no fix can exist, or no heir be named, were checked by 
 The third holds for an heir, but says too much of a reset, which is all that a dead flow is owed and needs no owner. Most switches could agree among themselves to renew a silent worker no more, and then reset its flows. They would also have to
 stop the leader renewing it, which it may do alone so that traffic outlives most switches. That is a second way to fence, and was not tried.
 
+A second independent reading could not break the first two arguments either. They cover two of the cases above, and the entry has untried fixes for five others, so it stays a bug.
+
 ## Cost
 
 An heir may be one that the leader cannot reach, which cannot be emptied until the cut heals. While no coordinator can get a fence to the switches, they change leaders a few times a lease (reasoned).

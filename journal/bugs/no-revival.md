@@ -24,6 +24,14 @@ An independent reading found that this holds only if a whole failover fits in th
 With more instances, failover waits 30 s for an outage, which seemed to allow a revival after a shorter restart. But by reading, the leader does not wait for a worker whose place a new process asks for at another address,
 and the old side cannot know that none has. So a failover fits in any absence of 2.2 s, and leases lapse only after one of about 1.5 s. To use that narrow gap was not tried.
 
+## A second independent reading
+It does not accept this as a limit. The argument holds only if the restarted switch has nothing but its disk, which may be an old copy.
+
+- In the scene above only the process was killed. A switch could also keep its position in its host's memory, as in `/dev/shm`, where the NAT log has its spool. That is not put back with a disk, so a switch that finds it there knows that its file is current, and could vote as if it had never stopped.
+- For a host that has rebooted, the failover in the second run need not be so quick. If the leader waited out an outage even for a worker whose place is asked for, a larger tier could revive its leases after any absence of under 30 s.
+
+Neither was built. What is left then is a reboot that lasts for longer than a failover must wait, and for that the argument holds.
+
 ## Tests
 - `it_does_not_if_a_failover_has_happened_while_it_was_away` in `crates/sim/tests/races/old_copies.rs`
 - Expected to fail: `a_restarted_switch_revives_the_leases_though_another_is_dead` in `crates/sim/tests/races/old_copies.rs`
