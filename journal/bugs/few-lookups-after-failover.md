@@ -2,11 +2,11 @@
 status = "open"
 severity = "low"
 harm = "refusal"
-summary = "For two minutes after a failover, the dead instance's slots carry fewer DNS lookups to each resolver."
+summary = "A dead instance's slots have an eighth of their ports for UDP, and so carry fewer DNS lookups, until two minutes after it is back or forgotten."
 breaks = ["B16", "N59"]
-when = "An instance has died within `timeouts.port_hold_down`, and tenants make over about 400 answered lookups a second at one resolver for each public address, or 65 that get no answer."
+when = "An instance has died, and has not been back or forgotten for `timeouts.port_hold_down`, and tenants make over about 400 answered lookups a second at one resolver for each public address, or 65 that get no answer."
 effect = "The rest of the lookups in its slots are refused, long after the quarantine of 10 s."
-remedy = "Add public addresses, or spread the lookups over several resolvers."
+remedy = "Run `ferry forget --instance` if it will not come back. Add public addresses, or spread the lookups over several resolvers."
 +++
 
 # few-lookups-after-failover: a successor refuses lookups that its predecessor carried
@@ -19,6 +19,7 @@ Of 100,000 lookups in 100 s, each answered at once, a first owner with one publi
 ## Cause
 
 It is the cost of the fix of [late-dns](late-dns.md). A late answer to the dead owner's query must reach no other client, so for `port_hold_down` a successor gives queries only the eighth of its ports that no other owner gave them.
+Since the fix of [woken-owner](woken-owner.md), that time counts from when the owner is known to have stopped. So if its host stays away, the eighth no longer ends with nobody typing.
 
 ## Fix
 

@@ -5,7 +5,7 @@ breaks = ["B16", "D49"]
 harm = "security"
 summary = "Packets forged from a UDP server's address keep its flows open, hold about a third of all ports, and get new flows refused."
 when = "An attacker forges the address of a UDP server that tenants use, at 640 packets a second for each public address."
-effect = "Flows to that server never end, and new ones are refused. Such flows can come to hold a third of the pool, and what tenants open to that server in four minutes."
+effect = "Flows to that server never end, and new ones are refused. Such flows can come to hold a third of the pool, and what tenants open to that server in four minutes. A real server that streams to so many silent clients gets no new flows either."
 remedy = "Filter the forged packets upstream."
 +++
 

@@ -2,11 +2,11 @@
 status = "open"
 severity = "medium"
 harm = "refusal"
-summary = "After a restore, or a slot's fourth failover in two minutes, DNS and pings are refused for two minutes."
+summary = "After a restore, or a slot's fourth failover, its new UDP and pings are refused for minutes, or until an operator acts."
 breaks = ["B16", "D49"]
-when = "The log is restored, or a slot has four failovers within `port_hold_down`. Older failovers count too, if the successor started within that time and the slot had a failover shortly before it did."
-effect = "The slot translates no query or ping for up to `port_hold_down`, even for a client that tries again."
-remedy = "Wait, or lower `timeouts.port_hold_down`."
+when = "The log is restored, or a slot has four failovers within `port_hold_down`. Older failovers count too, if the successor started within that time and the slot had a failover shortly before it did. So does any whose instance has not come back or been forgotten."
+effect = "The slot translates no query or ping for up to `port_hold_down`, even for a client that tries again, and no other UDP for two timeouts. If the first of the four instances has not come back, that lasts until it is forgotten."
+remedy = "Run `ferry forget --instance` for each instance that is surely gone. Then wait, or lower `timeouts.port_hold_down`."
 +++
 
 # fourth-death: after a restore, or a slot's fourth failover in two minutes, DNS and pings are refused for two minutes
