@@ -388,6 +388,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forward-never-opens](bugs/forward-never-opens.md) (**open**): a UDP port that was forwarded just after a failover stayed closed while a client kept trying
 - [half-full-first-cut](bugs/half-full-first-cut.md): light senders are shed once as a store passes half full
 - [half-full-store](bugs/half-full-store.md): light senders were shed with heavy ones while a store was about half full
+- [heavier-busy-tiers](bugs/heavier-busy-tiers.md) (**open**): four scenarios were made lighter after they had failed
 - [heir-backlog](bugs/heir-backlog.md): what an heir is owed delays the flows that it already had
 - [jammed-link](bugs/jammed-link.md) (**requirement**): one overflow of a queue between a switch and a worker jams that link for as long as traffic lasts
 - [lapsed-over-limit](bugs/lapsed-over-limit.md): Beside a dead switch, a tenant or a VIP could have any number of flows
@@ -694,7 +695,9 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## The test rigs
 
+- [false-alarms](bugs/false-alarms.md) (**open**): faults of the checkers themselves
 - [format-upgrade](bugs/format-upgrade.md): no upgrade from one format to the next keeps connections
+- [lenient-checks](bugs/lenient-checks.md) (**open**): checks that can let a broken promise pass
 - [lenient-judge](bugs/lenient-judge.md): the runner called a run with two owners invalid, and excused losses that no fault explains
 - [lost-at-vip](bugs/lost-at-vip.md) (**open**): audits count a few UDP packets of a VIP's flows as lost, which were refused late
 - [matrix-sample](bugs/matrix-sample.md) (**open**): the sample of the fault matrix fails on a busy machine
