@@ -12,10 +12,8 @@
 use std::hash::Hasher;
 use std::net::{IpAddr, SocketAddr};
 
-use ferry_wire::format::FIRST_TAGGED;
 use ferry_wire::packet::checksum::Sum;
 use ferry_wire::packet::{Protocol, icmp, ip, ipv4, trailer, udp};
-use ferry_wire::table::RoutingTable;
 use zerocopy::FromBytes;
 
 use crate::Policy;
@@ -32,12 +30,6 @@ pub enum Spacing {
 }
 
 impl Policy {
-    /// Takes in a table whose members have changed.
-    pub fn follow_members(&mut self, table: &RoutingTable) {
-        self.all_workers_hash = table.format > FIRST_TAGGED
-            || table.workers().all(|(_, member)| member.applicant.formats.newest > FIRST_TAGGED);
-    }
-
     fn is_hairpinned(&self, ip: &ipv4::Header) -> bool {
         let [source, destination] = [ip.source(), ip.destination()];
         let is_from_pool_to_vip = |from, to: std::net::Ipv4Addr| {
@@ -129,8 +121,7 @@ impl Policy {
             .is_ok_and(|(ip, payload)| lacks_checksum(ip, payload) && self.is_shared(ip.destination()))
     }
 
-    /// Whether a reassembled packet from outside may have pieces of two. Workers of format 7 keep the
-    /// identification, so that counts only once none is left.
+    /// Whether a reassembled packet from outside may have pieces of two.
     pub fn is_misassembled(&self, packet: &[u8], spacing: Spacing) -> bool {
         let Ok((ip, payload)) = ip::split(packet) else { return true };
         if !is_covered_by_its_checksum(ip, payload) {
@@ -138,7 +129,7 @@ impl Policy {
         }
         let ip::Header::V4(ip, _) = ip else { return false };
         // A checksum misses one wrong join in 65,536. So the tier's own hash must fit too, or else the pieces must be near.
-        let is_hashed = self.all_workers_hash && self.is_hairpinned(ip) && self.is_own_source(ip, payload);
+        let is_hashed = self.is_hairpinned(ip) && self.is_own_source(ip, payload);
         let hash = is_hashed.then(|| self.identification(ip, payload)).flatten();
         hash.map_or(spacing == Spacing::Scattered, |it| it != ip.identification.get())
     }
