@@ -1,12 +1,14 @@
 //! The path of a UDP datagram or an echo whose flow has a record.
 
+use ferry_wire::packet::{icmp, ipv4, udp};
+
 use super::Slot;
 use crate::key::{Key, Way};
 use crate::queries::Id;
 use crate::record::Record;
 use crate::table::Place;
 use crate::timeouts::Waits;
-use crate::{Context, Discard, Lookup};
+use crate::{Context, Discard, Lookup, Policy};
 
 impl Slot {
     /// Stops a packet, or an ICMP error about one, that may belong to an earlier flow with the same addresses.
@@ -33,7 +35,7 @@ impl Slot {
         };
         if may_answer_another {
             self.follow_stream(lookup, payload, now_ns, cx);
-            return Err(Discard::NoFlow);
+            return is_tiers_own_error(lookup, payload, &cx.policy).then_some(()).ok_or(Discard::NoFlow);
         }
         Ok(())
     }
@@ -84,4 +86,14 @@ fn track(record: &mut Record, way: Way, payload: &[u8], now_ns: u64, waits: &Wai
     } else {
         record.renew(record.flow.kind.protocol(), way, now_ns, waits);
     }
+}
+
+/// Whether this is a refusal or a notice from one of the tier's own VIPs, which quotes no data. That speaks of the VIP's flow
+/// from this port, whichever query has opened it, and shows nothing of an earlier client.
+fn is_tiers_own_error(lookup: &Lookup, message: &[u8], policy: &Policy) -> bool {
+    let quoted = || Some(ipv4::split_quoted(icmp::split(message).ok()?.1).ok()?.2);
+    lookup.is_error
+        && lookup.key.way == Way::ToPublic
+        && policy.has_address((*lookup.key.tuple.source.ip()).into())
+        && quoted().is_some_and(|it| it.len() == size_of::<udp::Header>())
 }

@@ -256,3 +256,26 @@ fn a_removed_backends_stream_stays_refused_after_a_failover() {
     assert!(!passes(owner));
     assert!(!passes(Tier::successor(&history[0])), "the stream reached its client from the pool");
 }
+
+/// A successor passes only the answers that have a lookup's own identifier, and the tier's own errors quote none.
+#[test]
+fn after_a_failover_a_tenant_is_told_that_a_vip_has_refused_its_query_or_ended_its_flow() {
+    let (mut config, [closed, open]) =
+        (config(1), [VIP, OTHER_VIP].map(|it| SocketAddrV4::new(*it.ip(), 53)));
+    config.vips[1].address = open.into();
+    let mut tier = Tier::successor(&config);
+    tier.wait(Duration::from_secs(16));
+    let query = tier.forwards(Tenants, &udp(TENANT, closed), Outside).bytes;
+    let refusal = tier.answers(Outside, &query, Discard::NoVip).bytes;
+    assert_eq!(tier.forwards(Outside, &refusal, Tenants).destination.ip(), TENANT.ip());
+
+    let query = tier.forwards(Tenants, &udp(TENANT, open), Outside).bytes;
+    let mut vips_slot = Tier::new(&config);
+    vips_slot.balances(&query);
+    let mut gone = config.clone();
+    gone.vips[1].backends[0].make_gone();
+    vips_slot.follow(&[&config, &gone]);
+    vips_slot.slots[0].apply_removals(&mut vips_slot.cx);
+    let (_, notice) = vips_slot.notices().into_iter().find(|it| it.0 == Outside).unwrap();
+    assert_eq!(tier.forwards(Outside, &notice.bytes, Tenants).destination.ip(), TENANT.ip());
+}
