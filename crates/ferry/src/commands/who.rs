@@ -67,7 +67,7 @@ fn print_verdict(out: &mut dyn Write, verdict: &Verdict) -> io::Result<()> {
     if !verdict.dead.is_empty() {
         writeln!(
             out,
-            "This is not certain: the port's owner had just died, and its last flow's packets may have been late."
+            "This is not certain: the port's owner had just died, or had just ended its flow, whose packets may have been late."
         )?;
     }
     let trouble = if verdict.doubts.is_empty() { "no log speaks for" } else { "the logs do not settle" };

@@ -112,6 +112,15 @@ fn an_epoch_that_comes_again_in_another_history_bridges_no_gap() {
     assert!(ask(&[&source, &file(&[(90, later), (99, Entry::Alive)])], 50).ends_with("gap 20..50"));
 }
 
+/// Its last packets may wait for a slow link, and leave when another flow has the port.
+#[test]
+fn a_flow_that_was_killed_is_named_too_while_its_packets_may_still_leave() {
+    let killed = Entry::Freed { slot: SLOT, flow: flow(1), cause: Some(ferry_wire::survey::Cause::Killed) };
+    let log = file(&[(1, took(1, true)), (10, opened(1)), (20, killed), (25, opened(2)), (99, Entry::Alive)]);
+    let answers = [19, 22, 30, 31].map(|at| ask(&[&log], at));
+    assert_eq!(answers, ["1 10..20 Freed", "nobody or 1", "2 25.. Unknown or 1", "2 25.. Unknown"]);
+}
+
 #[test]
 fn a_port_is_followed_through_a_move_unless_a_log_is_missing() {
     let source = file(&[(1, took(1, true)), (10, opened(1)), (20, released(2)), (99, Entry::Alive)]);

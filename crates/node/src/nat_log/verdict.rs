@@ -17,6 +17,8 @@ use super::window::Window;
 const UNKNOWN_CLOCK_MARGIN: Duration = Duration::from_secs(5);
 /// For how long after an inheritance a dead owner's flow is named too, if its log does not say when it woke.
 const DOUBT: Duration = Duration::from_secs(120);
+/// A worker that can send keeps a translated packet no longer than this: six seconds for a move's order, and five for a slow link.
+const LONGEST_QUEUED: Duration = Duration::from_secs(11);
 /// A clock may be wrong for so long before its time service notices. systemd-timesyncd asks every 2,048 s at the least.
 const LONGEST_POLL: Duration = Duration::from_secs(2100);
 /// A flow whose first packet a move takes along is logged again by then.
@@ -31,6 +33,7 @@ pub struct Verdict {
     pub candidates: Vec<Holding>,
     /// Flows that had died with their owner, and to which a packet of that time may yet belong. A successor hands out a
     /// port at once, while its old server may still be sending, and an owner that was only frozen may send once more.
+    /// So may a worker that has just ended a flow whose packets wait for a link.
     pub dead: Vec<Holding>,
     /// If the port was a VIP or a forward, the backends that it had led to by then. The latest is first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -286,7 +289,9 @@ impl History {
         let Some(slot) = self.slot_at(window.until) else { return Vec::new() };
         let in_doubt = |&&emptied: &&SystemTime| slot.has_late_packets(emptied, window);
         let just_before = |&emptied: &SystemTime| self.holding_at(emptied - Duration::from_nanos(1));
-        slot.emptied.iter().filter(in_doubt).filter_map(just_before).collect()
+        let cut_short =
+            self.cut_short.iter().filter(|&&at| at <= window.until && window.from < at + LONGEST_QUEUED);
+        slot.emptied.iter().filter(in_doubt).chain(cut_short).filter_map(just_before).collect()
     }
 
     fn holding_at(&self, time: SystemTime) -> Option<Holding> {
