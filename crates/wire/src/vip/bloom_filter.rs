@@ -1,6 +1,7 @@
-//! A set of backends in a fixed size. It may claim to have one that was never added, and never the reverse.
+//! A set of backends in a fixed size, each with a VIP or none. It may claim to have one that was never added, and never the reverse.
 
 use std::hash::Hasher;
+use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -17,21 +18,27 @@ const BITS_FOR_EACH: u64 = 4;
 pub struct BloomFilter(Vec<u64>);
 
 impl BloomFilter {
-    pub fn insert(&mut self, backend: ServicePort) {
+    pub fn insert(&mut self, backend: ServicePort, vip: Option<SocketAddr>) {
         self.0.resize(WORDS, 0);
-        bits(backend).for_each(|(word, bit)| self.0[word] |= bit);
+        bits(backend, vip).for_each(|(word, bit)| self.0[word] |= bit);
     }
 
-    pub fn may_have(&self, backend: ServicePort) -> bool {
-        !self.0.is_empty() && bits(backend).all(|(word, bit)| self.0.get(word).is_none_or(|it| it & bit != 0))
+    pub fn may_have(&self, backend: ServicePort, vip: Option<SocketAddr>) -> bool {
+        !self.0.is_empty()
+            && bits(backend, vip).all(|(word, bit)| self.0.get(word).is_none_or(|it| it & bit != 0))
     }
 }
 
-fn bits(ServicePort(tenant, address): ServicePort) -> impl Iterator<Item = (usize, u64)> {
+fn bits(
+    ServicePort(tenant, address): ServicePort,
+    vip: Option<SocketAddr>,
+) -> impl Iterator<Item = (usize, u64)> {
     let mut hasher = SipHasher13::new();
     hasher.write(&tenant.map_or(u64::MAX, |it| it.0.into()).to_be_bytes());
-    hasher.write(&ip::to_ipv6(address.ip()).octets());
-    hasher.write(&address.port().to_be_bytes());
+    for end in [address].into_iter().chain(vip) {
+        hasher.write(&ip::to_ipv6(end.ip()).octets());
+        hasher.write(&end.port().to_be_bytes());
+    }
     let hash = hasher.finish();
     (0..BITS_FOR_EACH).map(move |nth| {
         let position = (hash >> 32).wrapping_add(nth.wrapping_mul(hash | 1));

@@ -31,11 +31,19 @@ pub struct FormerBackends {
     /// The backends whose entries there was no room for. Since format 10.
     #[serde(skip_serializing_if = "is_default")]
     of_unknown_vips: BloomFilter,
+    /// The backends and VIPs that the entries for [some hosts](some_hosts) stand for. Since format 10.
+    #[serde(skip_serializing_if = "is_default")]
+    covered: BloomFilter,
 }
 
-/// Stands for every backend that has this one's tenant and port.
+/// Stands for every backend that has this one's tenant and port. Only format 9 makes such entries.
 fn any_host(ServicePort(tenant, address): ServicePort) -> ServicePort {
     ServicePort(tenant, (Ipv4Addr::UNSPECIFIED, address.port()).into())
+}
+
+/// Stands for those of them that a filter has, so that one VIP's churn puts no other's backends in doubt.
+fn some_hosts(ServicePort(tenant, address): ServicePort) -> ServicePort {
+    ServicePort(tenant, (Ipv4Addr::BROADCAST, address.port()).into())
 }
 
 impl Config {
@@ -56,7 +64,9 @@ impl FormerBackends {
         }
         let kept = BTreeSet::from_iter(new.udp_backends());
         for (backend, vip) in old.udp_backends().filter(|it| !kept.contains(it)) {
-            if !self.entries.contains(&(any_host(backend), vip)) {
+            if format >= FORMAT_10 && self.entries.contains(&(some_hosts(backend), vip)) {
+                self.covered.insert(backend, Some(vip));
+            } else if !self.entries.contains(&(any_host(backend), vip)) {
                 self.entries.insert((backend, vip));
             }
         }
@@ -68,26 +78,29 @@ impl FormerBackends {
             let tenants = new.tenant_names();
             self.entries.retain(|(backend, _)| backend.0.is_none_or(|id| tenants.contains_key(&id)));
         }
-        if self.merge() {
+        if self.merge(format) {
             return;
         }
         if format < FORMAT_10 {
             return (self.entries, self.has_overflowed) = (BTreeSet::new(), true);
         }
         // One that covers many would put its whole port in doubt, so those are the last to go.
-        let is_cover = |&(backend, _): &(ServicePort, SocketAddr)| backend == any_host(backend);
+        let is_cover = |&(backend, _): &(ServicePort, SocketAddr)| {
+            [any_host(backend), some_hosts(backend)].contains(&backend)
+        };
         let keeps_covers = self.entries.iter().filter(|it| is_cover(it)).count() <= MOST_ENTRIES;
-        for (backend, _) in self.entries.extract_if(.., |it| !(keeps_covers && is_cover(it))) {
-            self.of_unknown_vips.insert(backend);
+        for entry @ (backend, _) in self.entries.extract_if(.., |it| !(keeps_covers && is_cover(it))) {
+            self.of_unknown_vips.insert(if is_cover(&entry) { any_host(backend) } else { backend }, None);
         }
     }
 
     /// Replaces the largest groups by one entry each, if that makes the entries few enough. A VIP whose backends come and go
     /// has most of them, and as a rule they have one port. Among equal groups the last goes first, in every build.
-    fn merge(&mut self) -> bool {
+    fn merge(&mut self, format: u8) -> bool {
+        let cover_of = if format >= FORMAT_10 { some_hosts } else { any_host };
         let mut sizes = BTreeMap::<_, usize>::new();
         for &(backend, vip) in &self.entries {
-            *sizes.entry((any_host(backend), vip)).or_default() += 1;
+            *sizes.entry((cover_of(backend), vip)).or_default() += 1;
         }
         if sizes.len() > MOST_ENTRIES {
             return false;
@@ -101,7 +114,13 @@ impl FormerBackends {
             left -= size - 1;
             covers.insert(cover);
         }
-        self.entries.retain(|&(backend, vip)| !covers.contains(&(any_host(backend), vip)));
+        for (backend, vip) in
+            self.entries.extract_if(.., |&(backend, vip)| covers.contains(&(cover_of(backend), vip)))
+        {
+            if format >= FORMAT_10 {
+                self.covered.insert(backend, Some(vip));
+            }
+        }
         self.entries.append(&mut covers);
         true
     }
@@ -109,7 +128,7 @@ impl FormerBackends {
     /// Whether it may have served VIPs that are not listed for it.
     fn may_have_served_any(&self, backend: ServicePort) -> bool {
         self.has_overflowed
-            || [backend, any_host(backend)].into_iter().any(|it| self.of_unknown_vips.may_have(it))
+            || [backend, any_host(backend)].into_iter().any(|it| self.of_unknown_vips.may_have(it, None))
     }
 
     /// The same, with the backends that are listed now.
@@ -121,10 +140,13 @@ impl FormerBackends {
 
     /// Those that are listed for it, which are not all if there were too many.
     pub fn vips_of(&self, backend: ServicePort) -> impl Iterator<Item = SocketAddr> {
-        [backend, any_host(backend)].into_iter().flat_map(|backend| {
+        let listed = move |backend| {
             let from = self.entries.range((backend, (Ipv4Addr::UNSPECIFIED, 0).into())..);
             from.take_while(move |it| it.0 == backend).map(|it| it.1)
-        })
+        };
+        let covered =
+            listed(some_hosts(backend)).filter(move |&vip| self.covered.may_have(backend, Some(vip)));
+        listed(backend).chain(listed(any_host(backend))).chain(covered)
     }
 
     /// Whether the backend has or may have served a VIP other than this one.

@@ -57,6 +57,23 @@ fn thousands_of_removed_forwards_put_only_their_own_backends_in_doubt() {
     assert!(crate::encode(&former).len() < 40_000);
 }
 
+/// All have the same port. The first two VIPs lose 2,100 backends each, and then as many again.
+#[test]
+fn one_vips_churn_puts_no_other_backend_at_its_port_in_doubt() {
+    let (mut former, hosts) =
+        (FormerBackends::default(), |n: u32| (0..2100).map(move |it| backend(16 * n, it)));
+    for round in 0..4 {
+        let mut old = config([]);
+        old.vips.push(Vip::new(vip(round % 2), hosts(round).map(|it| Backend::new(it.1, 1)).collect()));
+        former.follow(&old, &config([]), FORMAT_10);
+    }
+    let former: FormerBackends = crate::decode(&crate::encode(&former)).unwrap();
+    let in_doubt = |round, at| hosts(round).filter(|&it| former.has_other_vip(it, vip(at))).count();
+    assert!((0..4).all(|round| in_doubt(round, 2) == 2100));
+    let by_chance = [in_doubt(9, 2), in_doubt(0, 0), in_doubt(3, 1)];
+    assert!(by_chance.iter().all(|&it| it <= 5), "{by_chance:?}");
+}
+
 #[test]
 fn a_removed_tenants_entries_make_room_first() {
     let removed = |n| (ServicePort(Some(TenantId(9)), backend(n, 0).1), vip(n));
