@@ -3,10 +3,10 @@ status = "open"
 severity = "medium"
 breaks = ["D105"]
 harm = "wrong answer"
-summary = "A range in `edge.routes` that goes to another customer takes the old one's flows along, if the `mac` and next hop stay or `speaks_for` lists it."
-when = "One change gives a range in `edge.routes` to another customer. The route keeps its `mac` and next hop, or the old next hop has the range in `speaks_for`."
+summary = "A range in `edge.routes` that goes to another customer takes the old one's flows along, if its `mac` and next hop stay."
+when = "One change gives a range in `edge.routes` to another customer. The range keeps its `mac` and next hop."
 effect = "The old customer's servers reach the new customer's hosts."
-remedy = "Make each customer a named tenant. Otherwise remove the old route and its `speaks_for` entry in a change of their own first."
+remedy = "Make each customer a named tenant. Otherwise remove the old route in a change of their own first."
 mechanism = "Address ranges that change hands"
 +++
 # next-holder: a range's new holder can get the old holder's flows
@@ -20,9 +20,21 @@ Nothing names the owner of a route in `edge.routes`. So the tier [guesses from t
 
 By reading, a range that changed hands in format 7 [may be missing from the removed routes](unmended-in-format-7.md), with the same effect. That was not tried.
 
-## A fix to try
-End a range's flows whenever a new route takes it over, unless the change says that its hosts are the same. No fix has been tried.
+## Fix
+The second way is mended. An entry in `speaks_for` keeps flows only if the same change adds it, as the runbook has always asked. With an older entry the change needs `--force`.
+The leader then logs two configurations in one batch, of which the first has no route to those hosts. Every build ends their flows for that, so the fix needs no new format.
+
+## Cost
+A migration whose entry was added in an earlier change is refused, until the change has one more entry for those hosts. The refusal says so.
+
+## What is left, and why it may be a limit
+The same was built for the first way: a range that went to a narrower or a wider route lost its flows, though its gateway stayed. It was taken out again. The documents promise that such flows go on, three tests in `crates/protocol/tests/rules/first_steps.rs` demand it,
+and it is how an operator keeps hosts out of a named tenant's range, or names their sender after a removal.
+
+Take two runs with the same commands and the same packets. In one the customer stays, and in the other a new one has been connected behind the same gateway. No node can tell them apart, so the flows end in both or in neither.
+The range may even change hands with no change of its route, and then there is no moment at which they could end. This argument has not been checked independently.
 
 ## Tests
+- `an_old_entry_in_speaks_for_keeps_no_flows_for_a_ranges_next_holder` in `crates/protocol/tests/rules/gateways.rs`
+- The case `next-holder:speaks-for` in `tools/promises/cases/range_holders.py`
 - Expected to fail: the case `next-holder:same-mac` in `tools/promises/cases/range_holders.py`
-- Expected to fail: the case `next-holder:speaks-for` in `tools/promises/cases/range_holders.py`

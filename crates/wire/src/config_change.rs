@@ -96,6 +96,12 @@ impl Config {
                 }
             })
         }));
+        harms.extend(removal::new_holders::hosts_in_doubt(&old.edge, &self.edge).iter().map(|prefix| {
+            format!(
+                "edge.routes: the flows of {prefix} on the side tenants would end, since their new route may be another \
+                 customer's; if it is not, add an entry for these hosts to the old gateway's `speaks_for` in this change"
+            )
+        }));
 
         let translates = |config: &Self| config.public.iter().any(|public| !public.retired);
         if translates(old) && !translates(self) {

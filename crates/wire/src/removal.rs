@@ -5,6 +5,7 @@
 
 pub mod hand_over;
 pub mod interim_routes;
+pub mod new_holders;
 pub mod removed_routes;
 
 use std::collections::BTreeSet;
@@ -161,20 +162,25 @@ fn keeps_hosts(format: u8, side: Side, old: &Edge, new: &Edge) -> impl Fn(&Route
     let former_rule = (format == FIRST_TAGGED).then(|| format7::same_hosts(side, old, new));
     let has_same_hosts = move |was: &Route, is: &Route| match &former_rule {
         Some(same_hosts) => same_hosts(was, is),
-        None => was.mac == is.mac && !hops(was).is_disjoint(&hops(is)),
-    };
-    let is_still_spoken_for = move |was: &Route, hosts: IpNet| {
-        let listing = |peer: &&EdgePeer| {
-            peer.side == Some(side) && peer.speaks_for.iter().any(|it| it.contains(&hosts))
-        };
-        new.peers
-            .iter()
-            .filter(listing)
-            .any(|peer| hops(was).iter().any(|hop| peer.prefix.contains(&hop.ip())))
+        None => shares_gateway(was, is),
     };
     move |was, is| {
-        has_same_hosts(was, is) || was.prefix.contains(&is.prefix) && is_still_spoken_for(was, is.prefix)
+        has_same_hosts(was, is)
+            || was.prefix.contains(&is.prefix) && spoken_for(new, was).any(|it| it.contains(&is.prefix))
     }
+}
+
+fn shares_gateway(one: &Route, other: &Route) -> bool {
+    one.mac == other.mac && !hops(one).is_disjoint(&hops(other))
+}
+
+/// What the route's next hops have in their `speaks_for`.
+fn spoken_for<'a>(edge: &'a Edge, route: &'a Route) -> impl Iterator<Item = &'a IpNet> {
+    let is_next_hop = |peer: &&EdgePeer| {
+        peer.side == Some(route.side)
+            && route.via.iter().any(|hop| peer.prefix.contains(&hop.ip().to_canonical()))
+    };
+    edge.peers.iter().filter(is_next_hop).flat_map(|peer| &peer.speaks_for)
 }
 
 /// Cuts the hosts that have a route `before` into ranges, each with its longest route before and after.
@@ -218,11 +224,15 @@ pub fn routes_without_removed_tenants(format: u8, old: &Edge, new: &Edge) -> Vec
             backends.iter().filter(|&it| it.contains(&route.prefix) || route.prefix.contains(it));
         overlapping.map(|&it| std::cmp::max_by_key(it, route.prefix.trunc(), IpNet::prefix_len))
     });
-    let backends = IpNet::aggregate(&given_away.collect());
+    routes_without(old, &tenants, &IpNet::aggregate(&given_away.collect()))
+}
+
+/// The routes of `old`, cut so that none leads to these hosts.
+fn routes_without(old: &Edge, tenants: &[IpNet], backends: &[IpNet]) -> Vec<Route> {
     let cut_down = |was: &Route| {
         let mut parts = match was.side {
-            Side::Tenants => without(was.prefix, &tenants),
-            Side::Backends => without(was.prefix, &backends),
+            Side::Tenants => without(was.prefix, tenants),
+            Side::Backends => without(was.prefix, backends),
             Side::Outside => vec![was.prefix],
         };
         // A part must not come to hide a narrower route.

@@ -27,7 +27,7 @@ impl Config {
             )
         });
         let peers = self.edge.unbound_peers().map(unbound).chain(self.peers_without_hosts());
-        peers.chain(long_hold).chain(self.few_slots()).collect()
+        peers.chain(long_hold).chain(self.few_slots()).chain(self.flow_limits_below_slots()).collect()
     }
 
     /// The warnings for a running tier that had `old`. Its slots cannot change, so it is not told of them again and again.

@@ -12,7 +12,7 @@ LEAK = "left by the new holder's route"
 
 
 @case("next-holder:same-mac", "D105", 8, "next-holder", fails=LEAK, speaks_for=False)
-@case("next-holder:speaks-for", "D105", 8, "next-holder", fails=LEAK, speaks_for=True)
+@case("next-holder:speaks-for", "D105", 8, "next-holder", speaks_for=True)
 def next_holder(speaks_for: bool) -> None:
     """The new holder has the old one's `mac` and next hop. Or it has its own, and the old next hop still `speaks_for` the range."""
     entry = ', speaks_for = ["10.0.0.0/8"]' if speaks_for else ""

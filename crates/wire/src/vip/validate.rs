@@ -167,3 +167,27 @@ fn service(field: &str, address: SocketAddr) -> Checked {
     }
     require(address.port() != 0, field, format!("{address} has port 0; give the service's port"))
 }
+
+impl Config {
+    /// Refuses a `max_flows` that could not hold, unless the `old` configuration has it already.
+    pub fn check_flow_limits(&self, old: Option<&Self>) -> Result<(), String> {
+        let known = BTreeSet::from_iter(old.into_iter().flat_map(Self::flow_limits_below_slots));
+        self.flow_limits_below_slots().find(|it| !known.contains(it)).map_or(Ok(()), Err)
+    }
+
+    /// A line for each such limit. Every slot admits one flow at least, since it cannot know what the others have.
+    pub(crate) fn flow_limits_below_slots(&self) -> impl Iterator<Item = String> {
+        self.vips.iter().filter_map(|vip| {
+            let most = vip.max_flows?;
+            let home = vip.tenant.as_ref().and_then(|name| self.tenants.get(name)?.tenant.home);
+            let slots = home.map_or(self.slots, |it| it.count(self.slots));
+            (most < slots.into()).then(|| {
+                format!(
+                    "vips: {} has max_flows = {most}, but each of its {slots} slots admits one flow at least; \
+                     give {slots} or more, or leave it out",
+                    vip.address
+                )
+            })
+        })
+    }
+}

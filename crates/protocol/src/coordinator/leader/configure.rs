@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ferry_wire::api::{ChangeTerms, ConfigChange};
 use ferry_wire::config_change::refuse_harms;
 use ferry_wire::log::Record;
+use ferry_wire::removal::new_holders;
 use ferry_wire::{Config, InstanceId};
 
 use super::context::LeaderContext;
@@ -35,14 +36,17 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
         return Err(ConfigChange::stale(read, &cluster.history.config_changes));
     }
     cluster.validate_change(config).map_err(|error| error.to_string())?;
+    config.check_flow_limits(Some(old))?;
     rollout::check_vnis(config, cluster, context.detector)?;
     rollout::check_removals(context.now, config, cluster, context.detector)?;
     if !terms.force {
         config.check_harmless(old, most_flows(context))?;
         refuse_harms(&terms.harms)?;
     }
-    // The tenants come first, so that an address which is added for one of them is never shared.
+    let without_last_holders = remove_last_holders(context, config)?;
+    // The tenants come before the rest, so that an address which is added for one of them is never shared.
     let records = [
+        without_last_holders,
         (!tenants.is_empty()).then(|| match config.prefixes_beside_tenants(old) {
             Some(prefixes) => Record::TenantsBeside { changes: tenants, prefixes },
             None => Record::Tenants(tenants),
@@ -51,6 +55,18 @@ pub fn decide(context: &LeaderContext, config: &Config, terms: &ChangeTerms) -> 
         Some(revised_from(replaced, context, old, config, terms)),
     ];
     Ok(records.into_iter().flatten().collect())
+}
+
+/// Nodes end a range's flows only if they see that its hosts have changed. Where they would not, the range first loses its route.
+fn remove_last_holders(context: &LeaderContext, wanted: &Config) -> Result<Option<Record>, String> {
+    let cluster = context.cluster;
+    let Some(step) = new_holders::step_between(cluster.config(), wanted)? else { return Ok(None) };
+    cluster.validate_change(&step).map_err(|error| error.to_string())?;
+    let (record, mut next) = (Record::Configured { config: step.without_tenants().into() }, cluster.clone());
+    next.apply(&record, context.unix_us);
+    next.validate_change(wanted).map_err(|error| error.to_string())?;
+    rollout::check_next_table(context.now, cluster, context.detector, || next.table.clone())?;
+    Ok(Some(record))
 }
 
 /// The history's entry for a change.
