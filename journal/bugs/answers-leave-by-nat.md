@@ -18,8 +18,11 @@ The simulator first showed it, [in seeds with a lost log](overwritten-former-tab
 ## Cause
 A backend in a tenant's network answers from the same side as that tenant's calls. The tier tells them apart by [its list of former backends](forgotten-backend.md), and here no copy of that list has the backend. Once the quarantine is over, its stream looks like a new call.
 
-## A fix to try
-A restored tier could note every stream that it refuses in its quarantine, and go on refusing it until it pauses, as a successor does for the ports that it knows. That would also bar honest callers who never pause. It has not been tried.
+## Why it may be a limit
+A restored tier could note every stream that it refuses in its quarantine, and go on refusing it until it pauses, as a successor does for the ports that it knows.
+
+But take two runs with the same backup. In one, a host's port became a backend after the backup, and streams to a client. In the other it never did, and a tunnel or a telemetry agent sends from that port to the same address, without a pause.
+Every record of the difference was lost, and the datagrams can be the same. So a tier that never translates the first refuses the second for ever, with no way for its host to know why. This argument has not been checked independently.
 
 ## Tests
 - Expected to fail: the case `former-backend:no-survivor` in `tools/promises/cases/former_backends.py`

@@ -17,5 +17,9 @@ It was [known when padded bundles were designed](../decisions/padded-bundles.md)
 ## Cause
 A worker learns a next hop's version from its answers to pings, and goes on sending padded bundles until the next one.
 
+## Why it may be a limit
+Take two runs. In one the next hop stays as it is, and in the other it is rolled back at some moment. The worker sees the same in both until the next hop next answers, so it sends the same bundles.
+Either it never pads, or what it sends in that time cannot be read. More pings would shorten the time, and never to nothing. This argument has not been checked independently.
+
 ## Tests
-None has been written yet.
+- Expected to fail: `a_next_hop_that_goes_back_to_the_first_version_can_read_all_that_it_is_sent` in `crates/protocol/tests/rules/padding.rs`

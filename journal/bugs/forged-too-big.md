@@ -18,8 +18,16 @@ When the first had an address of its own, all arrived.
 ## Cause
 The tier passes the error on, as it should for a narrow link inside a tenant. The server keeps one MTU for each address, for ten minutes.
 
-## A fix to try
-Refuse a tenant's figure that is below its route's MTU. That would break narrow links inside tenants, so this may be a limit of any shared address. No argument for that has been checked.
+## Why it may be a limit
+Take two runs. In one a tenant has a narrow link, and its router sends the error. In the other the tenant forges the same error. The tier cannot tell them apart, and it has three choices:
+
+| choice | result |
+| --- | --- |
+| Pass the error. | The server lowers its one MTU for the shared address, for the neighbours too. |
+| Drop it. | The honest tenant's large packets vanish, against RFC 5508 REQ-5. |
+| Keep the figure, and fragment that flow's packets itself. | It fragments what forbids it, against RFC 4787 REQ-13, and so misleads a server that is probing the path. |
+
+This argument has not been checked independently.
 
 ## Tests
 - Expected to fail: the case `too-big:neighbour` in `tools/promises/cases/too_big.py`

@@ -54,4 +54,7 @@ A draining backend is still listed and serves its flows, so it could be given th
 So could a backend that is listed but found down: the address is still its own, so a copy of the SYN is safe, and might succeed.
 Only for an unlisted backend is there no better answer than the reset, since another service may have its address.
 
+But that last point holds for a draining backend too, as the scene of `a_client_that_is_connecting_to_a_retired_backend_is_refused` shows: its backend dies, is drained, and another service then has the address.
+Until the repeated SYN has been delivered, the tier sees the same there as when the first SYN was merely lost. So no tier passes both that test and the marked one, and a right answer ranks above a new connection. This argument has not been checked independently.
+
 **Tried and undone:** a listed backend got two more copies of the SYN before the reset. A client of a retired backend that is dead then waited 3 to 7 s for its refusal, and `a_client_that_is_connecting_to_a_retired_backend_is_refused` failed.

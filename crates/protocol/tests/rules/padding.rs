@@ -75,3 +75,13 @@ fn bundles_are_padded_only_while_the_next_hop_itself_answers_in_that_version() {
     });
     assert_eq!(padded, [false, false, true, false]);
 }
+
+// Known issue: journal/bugs/bundle-downgrade.md
+/// The next hop is rolled back just after its answer, and has yet to get another ping.
+#[test]
+#[should_panic(expected = "it cannot read these bundles")]
+fn a_next_hop_that_goes_back_to_the_first_version_can_read_all_that_it_is_sent() {
+    let mut dialogue = Dialogue::new();
+    dialogue.answer(1, PADDED_BUNDLE_HEADER);
+    assert!(!dialogue.is_padded(), "it cannot read these bundles");
+}
