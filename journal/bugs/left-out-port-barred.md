@@ -2,10 +2,10 @@
 status = "open"
 severity = "low"
 breaks = ["D49", "B16"]
-harm = "wrong answer"
-summary = "After a failover, a host that keeps calling from a former backend's port stays refused. After two faults, that backend's stream can leave by the NAT."
+harm = "refusal"
+summary = "After a failover, a host that keeps calling from a former backend's port stays refused."
 when = "An instance dies while a former backend's port still has UDP clients, or within five minutes of its last one or of its removal. The host sends UDP from that port to some server, and never pauses for `timeouts.udp`. A port that was left out under format 7 is affected at any time."
-effect = "In the dead instance's slots the port's calls are refused for two minutes, and that one until it pauses. If the only instance that sees a former backend's stream is not heard for five minutes and then dies, that stream is translated as a new call."
+effect = "In the dead instance's slots the port's calls are refused for two minutes, and that one until it pauses."
 remedy = "Call from another port, or pause for `timeouts.udp`."
 +++
 # After a failover, a host that keeps calling from a former backend's port stays refused
@@ -34,11 +34,12 @@ The reports that [mend DNS sockets](dns-socket-remapped.md) do not serve: there 
 ## Cost
 
 One log record after each removal, and one message from a worker in 30 s while a stream or a drain lasts. During a drain each slot reads 512 records in each round.
-The leader goes by silence. So if a stream's only witness is not heard for five minutes and then dies, that stream is translated after the quarantine.
+The five minutes begin again whenever any worker is unheard. At first they did not, so a stream whose only witness was cut off from the leader and then died was translated after the quarantine.
 
 ## Tests
 
 - `a_successor_refuses_a_quiet_ports_calls_for_no_longer_than_any_others` in `crates/flows/tests/slot/former_vips.rs`
 - `a_former_port_is_reported_while_it_has_a_flow_or_a_stream_and_not_for_its_calls` in `crates/flows/tests/slot/former_vips.rs`
 - `a_port_is_quiet_five_minutes_after_each_removal_and_its_last_stream` in `crates/protocol/src/coordinator/leader/vips/former_ports.rs`
+- `no_port_becomes_quiet_while_a_worker_is_unheard_or_soon_after` in `crates/protocol/src/coordinator/leader/vips/former_ports.rs`
 - Expected to fail: `a_call_from_a_port_that_has_only_just_left_its_vip_passes_some_time_after_a_failover` in `crates/flows/tests/slot/former_vips.rs`

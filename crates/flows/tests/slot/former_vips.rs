@@ -280,19 +280,6 @@ fn a_draining_backends_port_is_forgotten_only_for_its_own_networks_churn_and_its
     }
 }
 
-// Known issue: journal/bugs/churn-ends-drain.md
-#[test]
-#[should_panic(expected = "the draining flow was ended")]
-fn a_draining_backend_keeps_its_flows_through_its_own_networks_churn() {
-    let (mut tier, mut many) = (with_a_client(&both(&[VIP])), both(&[OTHER_VIP]));
-    let backend = |n: u16| Backend::new(end([172, 16, 9, 9], 40_000 + n).into(), 1);
-    many.vips[0].backends = (0..8192).map(backend).collect();
-    tier.follow(&[&both(&[VIP]), &both(&[]), &many, &both(&[])]);
-    sweep(&mut tier);
-    assert!(tier.counts().0 > 0, "the draining flow was ended");
-    assert_eq!(tier.maps(&udp(HOST, CLIENT)), VIP);
-}
-
 #[test]
 fn a_slot_reports_its_draining_backends_once_thousands_have_been_left_out() {
     for (count, reported) in [(100, vec![]), (5000, vec![HOSTS_PORT])] {

@@ -402,3 +402,47 @@ fn a_file_cannot_announce_a_next_hop() {
     let error = toml::from_str::<ferry_wire::tenant::Tenant>("vni = 5\nannounced = []").unwrap_err();
     assert!(error.to_string().contains("not a setting"), "{error}");
 }
+
+fn limited(max_flows: u32, weight: u16) -> String {
+    format!(
+        "[[vips]]\naddress = '198.51.100.1:80'\nmax_flows = {max_flows}
+        backends = [{{ address = '172.16.0.1:80', weight = {weight} }}]"
+    )
+}
+
+#[test]
+fn a_limit_below_the_number_of_slots_is_refused_unless_the_tier_has_it_already() {
+    let (slots, mut bench) = (config("").slots, Bench::new(Tier::new(&limited(1, 1))));
+    assert!(config(&limited(1, 1)).warnings().iter().any(|it| it.contains("max_flows = 1")));
+    let is_taken = |max_flows| {
+        let (config, terms) = (config(&limited(max_flows, 2)).into(), ChangeTerms::forced());
+        !matches!(bench.ask(Request::Configure { config, terms, key: None }), Response::Rejected(_))
+    };
+    assert_eq!([1, slots - 1, slots, 1].map(is_taken), [true, false, true, false]);
+}
+
+#[test]
+fn the_leader_refuses_to_leave_out_more_backends_than_the_table_can_let_drain() {
+    let with_backends = |count| {
+        let mut config = config(&limited(100_000, 1));
+        let backend = |n: u16| ferry_wire::config::Backend::new(([172, 16, 9, 9], 40_000 + n).into(), 1);
+        config.vips[0].backends = (0..count).map(backend).collect();
+        config
+    };
+    for (count, force, is_refused) in [(8000, false, false), (9000, false, true), (9000, true, false)] {
+        let mut tier = Tier::new("");
+        tier.log(Record::Finalized { format: ferry_wire::VERSION });
+        tier.log(Record::Configured { config: with_backends(count).into() });
+        tier.log(Record::Spread);
+        // Every worker has long applied these.
+        tier.cluster.table.removals.clear();
+        let (config, terms) = (with_backends(1).into(), ChangeTerms { force, ..ChangeTerms::default() });
+        let response = Bench::new(tier).ask(Request::Configure { config, terms, key: None });
+        let refusal = if let Response::Rejected(why) = response { Some(why) } else { None };
+        assert_eq!(
+            refusal.as_ref().map(|it| it.contains("too many backends")),
+            is_refused.then_some(true),
+            "{refusal:?}"
+        );
+    }
+}

@@ -57,6 +57,20 @@ impl RoutingTable {
         self.former_ports.iter().filter(|it| it.2.is_some()).count() > MAX_RETIRED_PORTS / 2
     }
 
+    /// The backends, each with its VIP, whose flows would be ended only because this configuration leaves out too many others.
+    pub fn drains_forgotten_for(&self, wanted: &Config) -> Vec<(SocketAddr, SocketAddr)> {
+        let listed: usize = self.config.vips.iter().map(|vip| vip.backends.len()).sum();
+        if self.former_ports.len() + listed <= MAX_RETIRED_PORTS {
+            return Vec::new();
+        }
+        let mut next = Self { config: wanted.clone(), ..self.clone() };
+        let ended = next.keep_former_ports(&self.config).into_iter().filter_map(|removal| match removal {
+            Removal::Backend { vip, backend, .. } => Some((backend, vip)),
+            _ => None,
+        });
+        ended.collect()
+    }
+
     /// Those that have UDP, by their tenants' names, since another tier numbers its tenants differently.
     pub(crate) fn named_udp_ports(&self) -> impl Iterator<Item = (Option<String>, SocketAddr)> {
         let names = self.config.tenant_names();

@@ -9,9 +9,11 @@
 
 mod former_ports;
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
+use ferry_wire::api::Request;
 use ferry_wire::config::{
     BackendId, BackendStatus, CheckResult, Vip, VipId, VipNews, VipProtocol, VipStatus,
 };
@@ -19,11 +21,12 @@ use ferry_wire::log::Record;
 use ferry_wire::message::Order;
 use ferry_wire::table::{RoutingTable, Version};
 use ferry_wire::tenant::Home;
-use ferry_wire::{NodeId, Time, WorkerId};
+use ferry_wire::{Config, NodeId, Time, WorkerId};
 
 use self::former_ports::FormerPorts;
 use super::drains::Drains;
 use super::held_ports::HeldPorts;
+use crate::coordinator::detector::FailureDetector;
 use crate::coordinator::state::ClusterState;
 
 /// How many checks in a row must contradict what the table says of a backend.
@@ -129,6 +132,39 @@ impl VipWatch {
         self.round_at
     }
 
+    pub fn listen(&mut self, now: Time, cluster: &ClusterState, detector: &FailureDetector) {
+        let is_heard =
+            |node| detector.has_heard(node, cluster) && detector.is_reachable(now, node, &cluster.timing());
+        self.former_ports
+            .listen(now, || cluster.table.workers().all(|(it, _)| is_heard(NodeId::Worker(it.worker))));
+    }
+
+    /// A harm of this configuration that only the workers' reports show.
+    pub fn harm(&self, now: Time, cluster: &ClusterState, wanted: &Config) -> Option<String> {
+        self.former_ports.harm(now, &cluster.table, wanted)
+    }
+
+    /// The same request, with such a harm if it has one.
+    pub fn with_harm<'a>(&self, now: Time, cluster: &ClusterState, request: &'a Request) -> Cow<'a, Request> {
+        let harm = |wanted: &Config| self.harm(now, cluster, wanted);
+        let harm = match request {
+            Request::Configure { config, terms, .. } if !terms.force => harm(config),
+            Request::EditVip { name, edit, terms, .. }
+                if !terms.force && cluster.table.has_many_left_out() =>
+            {
+                edit.applied_to(cluster.config(), **name).ok().and_then(|it| harm(&it))
+            }
+            _ => None,
+        };
+        let mut request = Cow::Borrowed(request);
+        if harm.is_some()
+            && let Request::Configure { terms, .. } | Request::EditVip { terms, .. } = request.to_mut()
+        {
+            terms.harms.extend(harm);
+        }
+        request
+    }
+
     fn prune(&mut self, table: &RoutingTable) {
         if std::mem::replace(&mut self.pruned_for, table.configured) != table.configured {
             let vips = table.config.vips.iter();
@@ -146,6 +182,7 @@ impl VipWatch {
 
     /// `undelivering` is the share of the switches that may lately have delivered nothing to the worker that reports.
     pub fn handle_news(&mut self, news: &VipNews, undelivering: f32, table: &RoutingTable) {
+        let now = self.polled_at.unwrap_or_default();
         let add = |total: &mut u64, more| *total = total.saturating_add(more);
         match news {
             VipNews::Checked(results) => {
@@ -156,15 +193,14 @@ impl VipWatch {
                 }
             }
             VipNews::StreamingPorts(ports) => self.former_ports.handle_news(ports),
-            VipNews::DrainingPorts(backends) => self.former_ports.with_flows.extend(backends),
+            VipNews::DrainingPorts(backends) => self.former_ports.handle_flows(now, backends),
             VipNews::Streaming(ports) => {
                 self.former_ports
                     .handle_news(&former_ports::of_any_tenant(ports.iter().map(|&it| it.into()), table));
             }
             VipNews::Draining(backends) => {
                 self.former_ports
-                    .with_flows
-                    .extend(former_ports::of_any_tenant(backends.iter().copied(), table));
+                    .handle_flows(now, &former_ports::of_any_tenant(backends.iter().copied(), table));
             }
             VipNews::HeldFor(port, senders) => self.held_ports.handle_senders(*port, senders),
             VipNews::HeldPorts(ports) => self.held_ports.handle_news(ports),
