@@ -8,7 +8,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backend-range-two-holders](bugs/backend-range-two-holders.md): a range of backends had two holders between the steps of a change
 - [bundled-old-holder](bugs/bundled-old-holder.md): a removed tenant's hosts went on as their neighbour's, in edge bundles
 - [bundled-same-mac](bugs/bundled-same-mac.md): a removed tenant passed for a neighbour that had the same next hop and `mac`
-- [churn-ends-drain](bugs/churn-ends-drain.md) (**open**): thousands of later backends end a draining backend's connections
+- [churn-ends-drain](bugs/churn-ends-drain.md): thousands of later backends end a draining backend's connections
 - [cut-node-delays-holder](bugs/cut-node-delays-holder.md) (**open**): a cut-off node keeps a range's new holder waiting
 - [cut-switch-admits-old-holder](bugs/cut-switch-admits-old-holder.md): a switch with an old table opened flows for a range's last holder
 - [cut-worker-keeps-holder](bugs/cut-worker-keeps-holder.md): a worker with an old table sent the next holder's answers to the last
@@ -116,6 +116,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [shed-checks](bugs/shed-checks.md): an overload took healthy backends out
 - [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md): a leader with a slow clock puts off a drain's deadline for its successors too
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
+- [swallowed-refusal](bugs/swallowed-refusal.md): after a failover, the NAT dropped the tier's own errors about hairpinned lookups
 - [twin-ends-drain](bugs/twin-ends-drain.md): removing a TCP VIP ended another VIP's draining UDP flows at the same address and port
 - [verdict-holds-packets](bugs/verdict-holds-packets.md) (**open**): with very many backends, each change of health holds all packets
 - [who-backend-or-tenant](bugs/who-backend-or-tenant.md): a backend's flow and the default tenant's look the same
@@ -179,6 +180,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [keys-ignored](bugs/keys-ignored.md): VIP requests and kills ignored their idempotency keys
 - [long-duration-refused](bugs/long-duration-refused.md): `ferry prune --keep 999y` is refused
 - [many-backends](bugs/many-backends.md): the search for flows on new backends' ports outlasted the command
+- [over-limit](bugs/over-limit.md) (**open**): a VIP whose `max_flows` is below the number of slots exceeds it, and refuses early
 - [own-address-shared](bugs/own-address-shared.md): a tenant's own address served other tenants while a switch was awaited
 - [peer-warning](bugs/peer-warning.md): a working peer was said to be dropped
 - [refused-yet-changed](bugs/refused-yet-changed.md): a refused VIP command had changed something
@@ -405,7 +407,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [move-into-overload](bugs/move-into-overload.md): held packets take over 50 ms at a destination that the move overloads
 - [moved-backlog](bugs/moved-backlog.md): a backlog that moves with its slots delays the destination's own flows
 - [moved-overload](bugs/moved-overload.md): packets wait over 250 ms when an overload moves to another worker
-- [over-limit](bugs/over-limit.md) (**open**): a VIP whose `max_flows` is below the number of slots exceeds it, and refuses early
 - [overload-by-chance](bugs/overload-by-chance.md) (**open**): the seeds that overload workers pass by the luck of their timing
 - [overloaded-hold](bugs/overloaded-hold.md): a hold that waits out its deadline in an overload delays packets by over 250 ms
 - [overloaded-release](bugs/overloaded-release.md): an overloaded source released its slots though a sound next hop had not answered
@@ -571,6 +572,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [billed-before-logged](bugs/billed-before-logged.md): a tenant was billed for packets that waited for the NAT log and never left
 - [frozen-unlogged](bugs/frozen-unlogged.md): queries left after a freeze with their flows over, and the answers went to other clients
+- [killed-flow-late](bugs/killed-flow-late.md): `ferry who` was certain of a port while a killed flow's packets could still leave from it
 - [lost-found](bugs/lost-found.md): one unreadable folder stops `ferry prune` and `ferry who`
 - [missing-in-upgrade](bugs/missing-in-upgrade.md) (**requirement**): an upgraded instance refuses new flows while its NAT log's disk stalls
 - [nat-log-outage](bugs/nat-log-outage.md): a power cut or a very long stall loses NAT log lines
@@ -708,6 +710,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
+- [covered-port](bugs/covered-port.md): one VIP's churn of backends barred UDP at unrelated VIPs after every failover
 - [crash-loses-counts](bugs/crash-loses-counts.md) (**open**): a node's last counts die with it
 - [cut-store](bugs/cut-store.md) (**open**): a cut-off instance's backlog delays the sound instances' flows
 - [deadline-offset](bugs/deadline-offset.md): a drain's deadline loses its offset from UTC
