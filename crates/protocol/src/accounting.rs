@@ -1,5 +1,7 @@
 //! A node's counts by tenant and VIP, from when a packet is counted until [the log has them](ferry_wire::traffic).
 
+mod kept;
+
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -12,6 +14,8 @@ use ferry_wire::tenant::Tenants;
 use ferry_wire::traffic::{Account, BatchId, Discarded, Ledger, Report, VipOwners};
 use ferry_wire::{Identity, Incarnation, Network, TenantId, Time};
 use foldhash::HashMap;
+
+pub use self::kept::KeptCounts;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
 /// Each account in a report puts off the next by this much, so the leader hears of a thousand a second from a node.
@@ -33,6 +37,12 @@ pub struct Accounting {
     unlogged: Vec<(BatchId, Ledger)>,
     number: u64,
     report_at: Time,
+    /// Whether its host can keep a copy of what the log lacks,
+    can_keep: bool,
+    /// whether it has one,
+    is_kept: bool,
+    /// and what must become of that before the next report is sent.
+    pub to_keep: Option<Option<KeptCounts>>,
 }
 
 /// As of the last table that a node has followed.
@@ -42,6 +52,15 @@ struct Followed {
     format: u8,
     configured: Version,
     tenants: Tenants,
+    /// In place of those, if it was an earlier process that followed this table.
+    names: Vec<(TenantId, String)>,
+}
+
+impl Followed {
+    fn names(&self) -> impl Iterator<Item = (TenantId, &str)> {
+        let earlier = self.names.iter().map(|(id, name)| (*id, &**name));
+        self.tenants.iter().map(|named| (named.id, &*named.name)).chain(earlier)
+    }
 }
 
 impl Accounting {
@@ -109,7 +128,14 @@ impl Accounting {
     /// Files what it has counted so far under the accounts of this table. Call it before any packet is counted by that.
     pub fn follow(&mut self, life: Incarnation, table: &RoutingTable) {
         let RoutingTable { identity, format, configured, ref config, .. } = *table;
-        let now = Followed { identity, life, format, configured, tenants: config.tenants.clone() };
+        let now = Followed {
+            identity,
+            life,
+            format,
+            configured,
+            tenants: config.tenants.clone(),
+            names: Vec::new(),
+        };
         let was = self.followed.replace(now);
         if let Some(was) = &was {
             if (was.identity, was.life) != (identity, life) {
@@ -143,7 +169,7 @@ impl Accounting {
         }
         // And it may have given a tenant's number to another.
         if was.identity != table.identity {
-            let names = HashMap::from_iter(was.tenants.iter().map(|named| (named.id, &named.name)));
+            let names = HashMap::from_iter(was.names());
             self.refile(|account| match account {
                 Account::Tenant(id) if id != TenantId::DEFAULT => {
                     Some(Account::Tenant(table.config.tenants.get(names.get(&id)?)?.id))
@@ -171,9 +197,11 @@ impl Accounting {
         }
         self.collect();
         // While the log takes nothing, the counts add up in one place.
-        if self.unlogged.is_empty() {
+        let is_log_behind = !self.unlogged.is_empty();
+        if !is_log_behind {
             self.close_batch(life);
         }
+        self.keep(is_log_behind);
         let accounts: usize = self.unlogged.iter().map(|(_, ledger)| ledger.0.len()).sum();
         self.report_at = now + REPORT_EVERY.max(GAP_PER_ACCOUNT * accounts as u32);
         self.report(table)
@@ -184,11 +212,22 @@ impl Accounting {
         self.follow(life, table);
         self.collect();
         self.close_batch(life);
+        self.keep(self.is_kept);
         self.report(table)
+    }
+
+    /// Whether packets have left of which the log may not know.
+    pub fn has_unbilled_packets(&mut self) -> bool {
+        self.collect();
+        let ledgers = self.unlogged.iter().map(|(_, ledger)| ledger).chain([&self.open]);
+        ledgers.flat_map(|ledger| ledger.0.values()).any(|it| it.inbound.packets + it.outbound.packets > 0)
     }
 
     pub fn handle_logged(&mut self, last: BatchId) {
         self.unlogged.retain(|&(batch, _)| batch > last);
+        if self.unlogged.is_empty() {
+            self.keep(false);
+        }
     }
 
     fn collect(&mut self) {

@@ -80,7 +80,7 @@ pub struct FormerAccounts {
 }
 
 /// The VIPs of a configuration, each with its tenant.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct VipOwners(Vec<(SocketAddr, VipProtocol, Option<String>)>);
 
 /// A packet that went no further. An echo's identifier stands for the port of the end that asks.

@@ -263,3 +263,21 @@ def predictions() -> None:
                 probe()
         require(len(outcomes) == 3, f"the packets were {outcomes}")
         expect(not wrong, f"of {dict(outcomes)}, {len(wrong)} went otherwise: {wrong[:1]}")
+
+
+@case("accounts:crash-with-log-down", "N132", 30)
+def crash_with_log_down() -> None:
+    """An instance carries traffic while the log is frozen. It is then killed, and starts again on its host."""
+    with Tier(instances=1, spares=1) as t:
+        with frozen(t, *LOGS):
+            left = 0
+            for _ in range(5):
+                left += len(t.ask(range(1, 201)))
+                sleep(1)
+            sleep(2)
+            t.kill("instance-0")
+            t.start("instance-0")
+        require(left == 1000, f"only {left} packets have left")
+        eventually(lambda: t.ferry("traffic")[0] == 0 and account(t, "default").get("translated") == left, 20)
+        billed = account(t, "default").get("translated")
+        expect(billed == left, f"{left} packets have left, and {billed} are billed")

@@ -161,6 +161,16 @@ fn an_instance_that_was_only_frozen_hands_in_its_counts_when_it_is_back() {
     }
 }
 
+#[test]
+fn so_does_one_that_has_had_sigterm_meanwhile_before_it_exits() {
+    for phase in 0..8 {
+        let script = &mut with_acme();
+        talk(script).wait(ms(200) * phase).now(&[A], Harm::Freeze, s(6)).terminate(0, FOR_GOOD).wait(s(9));
+        assert!(script.world.cluster().table.workers().all(|(owner, _)| owner.worker.instance().0 != 0));
+        assert_all_counted(script);
+    }
+}
+
 // Known issue: journal/bugs/crash-loses-counts.md
 #[test]
 #[should_panic(expected = "its last counts are lost")]
