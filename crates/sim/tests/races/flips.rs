@@ -104,3 +104,15 @@ fn a_rewound_log_announces_no_flip_of_a_move_that_the_witnesses_never_stored() {
         "a switch sends the slot to a worker that never had it"
     );
 }
+
+#[test]
+fn a_tier_at_rest_says_that_it_cannot_fail_over_while_most_witnesses_cannot_write() {
+    for stalled in [&[1][..], &[1, 2]] {
+        let mut script = Script::new();
+        script.wait(s(2)).stall_disks(stalled, s(8));
+        let view = script.wait(s(6)).leaders_view();
+        let named = if stalled.len() > 1 { vec![SwitchId(1), SwitchId(2)] } else { Vec::new() };
+        assert_eq!((view.quorum.can_fail_over, view.awaited_witnesses), (named.is_empty(), named));
+        assert!(script.wait(s(4)).leaders_view().quorum.can_fail_over);
+    }
+}

@@ -49,8 +49,10 @@ pub struct Witnesses {
     /// Changes of the table, each with the height that it waits for and the time since when.
     held: VecDeque<(u64, Time, NodeId, Order)>,
     has_said_stuck: bool,
-    /// The switches whose disks keep a fence from being logged.
+    /// The switches whose disks keep a fence from being logged, or would.
     stalled: BTreeSet<SwitchId>,
+    /// Since when too few witnesses have been left that can write.
+    unwritable_since: Option<Time>,
 }
 
 #[derive(Default)]
@@ -149,7 +151,11 @@ impl Witnesses {
             self.confirm(context.now);
         }
         context.detector.witnesses_answer = is_in_doubt && self.are_in_reach(context, None);
-        let holds_up = is_in_doubt && !context.detector.witnesses_answer;
+        let is_unwritable = !context.detector.stalled_disks.is_empty() && !self.are_in_reach(context, None);
+        self.unwritable_since = is_unwritable.then(|| self.unwritable_since.unwrap_or(context.now));
+        let has_lasted = |since| context.now - since >= context.cluster.timing().lease;
+        let holds_up = is_in_doubt && !context.detector.witnesses_answer
+            || self.unwritable_since.is_some_and(has_lasted);
         self.stalled = context.detector.stalled_disks.iter().copied().filter(|_| holds_up).collect();
     }
 
@@ -300,7 +306,7 @@ impl Witnesses {
         self.unstored.front().is_some_and(|&(.., since)| now - since >= cluster.timing().lease)
     }
 
-    /// The witnesses that keep the tier waiting, once it has waited a whole lease.
+    /// The witnesses that keep the tier waiting, or whose disks would, once that has lasted a whole lease.
     pub fn awaited(&self, now: Time, cluster: &ClusterState) -> Vec<SwitchId> {
         let waiting = self.unstored.front().filter(|_| self.is_stuck(now, cluster)).map(|it| it.0);
         let is_behind = |id: &SwitchId| {
