@@ -17,5 +17,8 @@ In an independent test at 2c715550, one tenant's 300,000 SYNs a second wrote abo
 ## Cause
 Each new flow is a line, and the default tenant has no limit on its rate of new flows. While the disk is full, all new NAT flows are refused.
 
+## A fix to try
+Refuse the host that writes the most, and only it, once the disk is nearly full. That needs a count of new flows for each host on the path of a first packet, and the disk's free space in the worker. A default limit on every host's rate would refuse honest traffic while the disk has room.
+
 ## Tests
-None has been written yet.
+- Expected to fail: the case `nat-log:filled-by-one-host` in `tools/promises/cases/nat_log.py`

@@ -179,3 +179,15 @@ def upgrade():
         require(not (refused and is_slow), "this machine's disk has stalled, so flows were rightly refused")
         expect(refused == 0, counts)
         note(f"moves took {text.count('still_open')} flows along that were waiting for the log")
+
+
+@case("nat-log:filled-by-one-host", "B16", 20, "tenant-fills-nat-log", fails="of another host's")
+def filled_by_one_host() -> None:
+    """One host opens flows as fast as it can, until the NAT log's disk is full."""
+    t = Tier(public=None, instances=1, spares=0, env=NAT_LOG)
+    shell(f"mkdir {t.dir}/nat; mount -t tmpfs -o size=2m none {t.dir}/nat")
+    with t:
+        require(len(t.ask(range(1, 11))) == 10, "no flow opens at rest")
+        t.burst(TENANTS, (udp(("10.1.0.1", 1024 + n), SERVER) for n in range(30000)), wait=3)
+        opened = len(t.ask(range(11, 21), wait=1))
+        expect(opened == 10, f"{opened} of another host's 10 new flows open")
