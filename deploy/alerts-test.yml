@@ -98,6 +98,15 @@ tests:
         eval_time: 5m
         exp_samples: [{labels: '{reason="nat_log_stalled"}', value: 1}, {labels: '{reason="of_a_later_release"}', value: 1}]
 
+  # Only one coordinator misses a member of the log at first, and from the tenth minute both do.
+  - interval: 1m
+    input_series:
+      - {series: 'ferry_coordinator_lost_log_members{instance="a"}', values: 1x20}
+      - {series: 'ferry_coordinator_lost_log_members{instance="b"}', values: 0x9 1x10}
+    promql_expr_test:
+      - {expr: &member 'count(ALERTS{alertname="FerryLogMemberLost", alertstate="firing"})', eval_time: 9m, exp_samples: []}
+      - {expr: *member, eval_time: 16m, exp_samples: [{labels: "{}", value: 1}]}
+
   # An instance fails in the fifth minute.
   - interval: 1m
     input_series:

@@ -25,6 +25,13 @@ groups:
         annotations:
           summary: "The log's member at {{ $labels.instance }} reaches too few others to elect a leader."
 
+      - alert: FerryLogMemberLost
+        expr: min(ferry_coordinator_lost_log_members) > 0
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "A member of the log is down, cut off or stuck on its disk, so the loss or restart of another stops the log. `ferry status` names it."
+
       - alert: FerryLogFilling
         expr: etcd_mvcc_db_total_size_in_bytes{job=~"ferry-.+"} > 0.5 * etcd_server_quota_backend_bytes{job=~"ferry-.+"}
         for: 5m
@@ -92,7 +99,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: Too few switches are in reach to outlive the coordinators, or to fail over. Start the dead ones, or forget them.
+          summary: Too few switches are in reach to outlive the coordinators, or to fail over. Start the dead ones, or forget them. If all run, check their disks.
 
       # Bulk TCP fills any bottleneck, and finds its rate by losing a little. So only heavy shedding that lasts is a fault.
       - alert: FerryShedding

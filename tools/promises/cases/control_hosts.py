@@ -36,3 +36,16 @@ def rebooted() -> None:
         t.start(*first)
         is_down = eventually(lambda: not any(map(t.is_alive, second)), 30)
         expect(is_down, f"whether the second host has shut down after 30 s; these have ended: {t.dead()}")
+
+
+@case("control-hosts:stuck-member", "D90", 30, "stuck-member-green", SLEEPS)
+def stuck_member() -> None:
+    """The syncs of a member that does not lead the log hang. The other two carry on."""
+    with Tier() as t:
+        stuck = next(name for name in LOGS if "\netcd_server_is_leader 0" in t.page(name)[1])
+        delay = ["-e", "trace=fsync,fdatasync", "-e", "inject=fsync,fdatasync:delay_enter=600s"]
+        t.spawn(["strace", "-f", "-qq", "-o", "/dev/null", *delay, "-p", t.family(stuck)[1]])
+        is_named = eventually(lambda: f"log member {stuck[-1]} at" in t.ferry("status")[1], 20)
+        sleep(4)
+        lost = t.readings("coordinator", "ferry_coordinator_lost_log_members")
+        expect(is_named and lost == [1, 1, 1], f"whether the status names it: {is_named}; the coordinators count {lost}")

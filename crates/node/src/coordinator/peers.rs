@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use ferry_wire::problems::{Problem, Severity};
 use parking_lot::Mutex;
 use tokio::net::TcpStream;
@@ -15,14 +15,15 @@ use tokio_rustls::TlsConnector;
 
 use crate::api;
 use crate::keys::{Keys, Role};
-use crate::log::Access;
 use crate::log::rpc::Connection;
+use crate::log::{Access, schema};
 use crate::streams::Target;
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A restart or an election takes less than this.
 const LOST_AFTER: Duration = Duration::from_secs(3);
+const LOG: &str = "log";
 
 /// The problem of each that is lost, by its topic and its position. Clones share it.
 #[derive(Clone, Default)]
@@ -35,22 +36,21 @@ impl Peers {
         self.watch(("coordinators", id), move || look_at_coordinator(id, address.clone(), keys.clone()));
     }
 
-    /// The same for a member of the log, which must know of the log's leader.
+    /// The same for a member of the log, which must answer a read. One whose disk hangs goes on saying who leads.
     pub fn watch_log_member(&self, id: usize, log: Access, keys: Keys) {
         let address = log.members[id].clone();
-        let message =
-            format!("log member {id} at {address} is down or cut off; start it, or mend its network");
-        self.watch(("log", id), move || {
+        let message = format!(
+            "log member {id} at {address} is down, cut off or stuck; start it, or mend its network or its disk"
+        );
+        self.watch((LOG, id), move || {
             // A new connection each time has the present certificates.
             let credentials =
                 log.read_credentials().map(|own| own.unwrap_or_else(|| keys.current().log.clone()));
-            let member = credentials.and_then(|it| Connection::with(address.clone(), &it, ""));
-            let knows_the_leader = async move {
-                ensure!(member?.status().await?.leader != 0, "it knows of no leader");
-                Ok(())
-            };
+            let prefix = log.prefix.as_deref().unwrap_or_default();
+            let member = credentials.and_then(|it| Connection::with(address.clone(), &it, prefix));
+            let has_caught_up = async move { member?.txn(schema::read_head_at(0)).await.map(drop) };
             let trouble = (Severity::Critical, message.clone());
-            async move { (!answers(knows_the_leader).await).then_some(trouble) }
+            async move { (!answers(has_caught_up).await).then_some(trouble) }
         });
     }
 
@@ -77,6 +77,10 @@ impl Peers {
                 sleep(ASK_EVERY).await;
             }
         });
+    }
+
+    pub fn lost_log_members(&self) -> usize {
+        self.0.lock().keys().filter(|&&(topic, _)| topic == LOG).count()
     }
 
     pub fn problems(&self) -> Vec<Problem> {

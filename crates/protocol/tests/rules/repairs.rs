@@ -151,3 +151,19 @@ fn a_coordinator_that_has_started_from_a_snapshot_puts_back_what_came_before_tha
     bench.run(&[1], 400);
     assert_eq!(bench.store.head.index, last_index, "nothing was put back");
 }
+
+/// The leader writes nothing for three seconds, as while it stores a large change.
+#[test]
+fn a_leader_whose_heartbeat_goes_on_keeps_its_office_and_its_requests() {
+    for has_heartbeat in [true, false] {
+        let mut bench = Bench::new();
+        bench.run(&[0, 1], 300);
+        for _ in 0..10 {
+            bench.run(&[1], 300);
+            let heard = bench.coordinators.iter_mut().filter(|_| has_heartbeat);
+            heard.for_each(|it| it.handle_log_heartbeat(bench.tier.now));
+        }
+        assert_eq!(counter(&bench.coordinators[1], "leading"), u64::from(!has_heartbeat));
+        assert_eq!(bench.coordinators[0].overview(bench.tier.now).is_ok(), has_heartbeat);
+    }
+}
