@@ -130,6 +130,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [down-deletes-keys](bugs/down-deletes-keys.md): `ferry down` deletes a real tier's keys from a folder that is no local tier's
 - [dry-run-passes](bugs/dry-run-passes.md): a dry run passed a change that the leader refused
 - [endless-catch-up](bugs/endless-catch-up.md): a node that misses some changes of a large configuration never catches up
+- [fenced-exit-bill](bugs/fenced-exit-bill.md): an instance that is fenced while it leaves exits without its counts
 - [forgotten-still-failed](bugs/forgotten-still-failed.md): the status asked for an instance that had been forgotten
 - [green-page](bugs/green-page.md): the page and the status are green while the tier is in trouble
 - [hung-worker](bugs/hung-worker.md): one hung worker keeps its instance from exiting, and stops a key rotation
@@ -691,6 +692,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rewound-log](bugs/rewound-log.md): a log whose disks were all put back gives a slot two owners
 - [slow-log-read](bugs/slow-log-read.md): a large log was never read over a slow link
 - [snapshot-deposes](bugs/snapshot-deposes.md): a large snapshot on slow links takes the log down, and it stays down
+- [stuck-member-green](bugs/stuck-member-green.md): a member of the log whose disk hangs was shown as healthy
+- [unwritable-witnesses](bugs/unwritable-witnesses.md): the tier said that it could fail over while most witnesses could not write
 - [vip-edits-grow-log](bugs/vip-edits-grow-log.md): with very many backends, each edit of a VIP grows the log's members by megabytes
 - [witness-gaps](bugs/witness-gaps.md): a log that is put back with its witnesses is led behind a partition
 - [witness-majority](bugs/witness-majority.md) (**open**): a few dead switches of a large tier can stop every failover
