@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["B6"]
+breaks = ["B6", "P87"]
 harm = "wrong answer"
 summary = "After a restore with no surviving table, a newer backend's UDP answers reach its old clients from a pool address."
 when = "The log and every switch's table are lost. A tenant's UDP backend was added after the backup, and goes on sending to its clients."

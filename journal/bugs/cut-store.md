@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["D41"]
+breaks = ["D41", "P21"]
 harm = "lost packets"
 summary = "Emptying an instance that has long been cut off delays other instances' flows by seconds."
 when = "An instance is cut off from a switch for 10 s or more under heavy traffic, and its slots are then moved."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["B8"]
+breaks = ["B8", "P11"]
 harm = "lost packets"
 summary = "A switch that crashes loses the packets that it had not yet delivered."
 when = "A switch crashes."

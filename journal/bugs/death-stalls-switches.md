@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D41"]
+breaks = ["D41", "P119"]
 harm = "delay"
 summary = "When an instance dies, other flows through a very busy switch can wait for a tenth of a second."
 when = "An instance dies while one switch sends it about a million packets a second."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["B16", "D49"]
+breaks = ["B16", "D49", "P39"]
 harm = "refusal"
 summary = "After a failover, a backend of two VIPs that keeps sending to a dead flow can bar its client for ever."
 when = "An instance dies, and a backend goes on sending UDP to one of its flows. That backend has served two VIPs and is its VIP's only one, or the client came through the NAT."

@@ -1,7 +1,7 @@
 +++
 status = "limit"
 severity = "low"
-breaks = ["D105"]
+breaks = ["D105", "N5", "P95"]
 harm = "wrong answer"
 summary = "Two tenants' fragments on one address are joined if two others are lost and the checksum still fits."
 when = "One outside host's datagrams for two tenants on one address have one identification, come within 64 fragments of each other, and each loses a fragment. Their sums must be equal too, unless they have no checksum and the address has changed hands while that host keeps sending to its last holder."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["B4", "D102"]
+breaks = ["B4", "D102", "N1"]
 harm = "wrong answer"
 summary = "If the log and the switches are all put back from old snapshots, an instance that was failed over can serve again."
 when = "The log and the switches start from copies of their disks that are older than a failover. The old owner still runs, and no node that knows of the failover is heard."

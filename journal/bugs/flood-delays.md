@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D28"]
+breaks = ["D28", "P91"]
 harm = "lost packets"
 summary = "Beside a flood at one VIP, some requests of other tenants take over 50 ms, and once a few got no answer."
 when = "A VIP is flooded at twice what its worker carries, and its slots move, or a switch or the worker stalls."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["B16", "D28"]
+breaks = ["B16", "D28", "N37"]
 harm = "outage"
 summary = "On a crowded machine, a SYN flood at one VIP kept out all of another VIP's connections for a time."
 when = "A VIP is flooded with SYNs, or ports are scanned, while the tier's host is short of cores."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = []
+breaks = ["P120"]
 harm = "refusal"
 summary = "An address or a tenant cannot be folded or unfolded once it is there, so some commands that worked before folding are refused."
 when = "A tier has over 512 slots. An address that a folded tenant had is to be shared or given to an unfolded tenant, or a folded tenant is to use other addresses. Or an address of the pool is given to a tenant."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D70"]
+breaks = ["D70", "P83"]
 harm = "ended flows"
 summary = "A flow that opens on a port in the moment in which that port is forwarded is ended, though the command had no `--force`."
 when = "A flow opens on a port between the search that a new forward makes and the change itself."

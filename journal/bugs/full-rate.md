@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "high"
-breaks = ["B3", "B14"]
+breaks = ["B3", "B14", "P17", "P119"]
 harm = "lost packets"
 summary = "The large tier does not pass every time: on a busy machine a scale can delay packets by over 50 ms."
 when = "Harborline's example runs at 25 Mpps on one machine of 32 cores whose neighbours slow it, or has the NAT log on or thousands of named tenants, or loses an instance in mid-rescale."

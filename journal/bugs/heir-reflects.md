@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = []
+breaks = ["B12", "D43"]
 harm = "security"
 summary = "After a failover, a forger can aim a successor's ICMP errors at a third party, and can keep the dead instance's resets from coming."
 when = "An instance has died within the last UDP timeout, which is two minutes by default."

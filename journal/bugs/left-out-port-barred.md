@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D49", "B16"]
+breaks = ["D49", "B16", "P87"]
 harm = "refusal"
 summary = "After a failover, a host that keeps calling from a former backend's port stays refused."
 when = "An instance dies while a former backend's port still has UDP clients, or within five minutes of its last one or of its removal. The host sends UDP from that port to some server, and never pauses for `timeouts.udp`. A port that was left out under format 7 is affected at any time."

@@ -1,7 +1,7 @@
 +++
 status = "limit"
 severity = "medium"
-breaks = ["B13"]
+breaks = ["B13", "N1"]
 harm = "wrong answer"
 summary = "After a failover, a UDP client that gets neither of its two ICMP errors has another port or backend unawares."
 when = "An instance dies, and neither of the two ICMP errors that a UDP client is sent reaches it."

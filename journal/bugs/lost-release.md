@@ -3,7 +3,7 @@ status = "open"
 severity = "low"
 harm = "outage"
 summary = "If a move's two instances are cut apart just as it is released, its packets wait for a coordinator and the log."
-breaks = ["B14", "D32"]
+breaks = ["B14", "D32", "P13"]
 when = "The path from a move's source to its destination fails between the final copy and the release, and no coordinator leads or the log is slow."
 effect = "Nobody serves the move's slots until the path is back or the log has the flip. Their packets wait in the switches, as far as those have room. No flow ends."
 remedy = "Mend the path, or bring back the coordinators and the log."

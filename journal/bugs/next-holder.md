@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["D105"]
+breaks = ["D105", "P69"]
 harm = "wrong answer"
 summary = "A range in `edge.routes` that goes to another customer takes the old one's flows along, if its `mac` and next hop stay."
 when = "One change gives a range in `edge.routes` to another customer. The range keeps its `mac` and next hop."

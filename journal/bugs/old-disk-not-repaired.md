@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D76"]
+breaks = ["D76", "N3", "P62"]
 harm = "lost data"
 summary = "On your own etcd, one member's old disk can undo a failover, a move or an unconfirmed command, and then nobody leads."
 when = "The log is on an etcd of your own. A write is on two members of three. One of them is down, the other returns on an older disk, and no running coordinator can put the write back."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["B6"]
+breaks = ["B6", "P87"]
 harm = "wrong answer"
 summary = "A removed backend that sends to an old UDP client after a pause of two minutes is translated as a new call."
 when = "A tenant's UDP backend or forward is removed. It sends to an old client after a pause of over two minutes and over `timeouts.udp`."

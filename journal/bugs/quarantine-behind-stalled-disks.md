@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D49"]
+breaks = ["D49", "P52"]
 harm = "refusal"
 summary = "A successor's quarantine lasts for as long as the witnesses' disks stall, if a switch is leaving."
 when = "An instance has died within the last timeout, a switch has SIGTERM, and the disks of most witnesses stall."

@@ -3,7 +3,7 @@ status = "limit"
 harm = "wrong answer"
 summary = "If the router is slower than `timing.router_hold_time` to leave a silent switch, a live flow can be ended and get another port."
 severity = "medium"
-breaks = ["B6", "B16", "D49", "D52"]
+breaks = ["B6", "B16", "D49", "D52", "N120"]
 when = "A switch is silent, and ports or room run short or an instance dies."
 effect = "New UDP is refused for up to the router's hold time and a timeout: 44 s for DNS. After a death, a client that tries again is admitted sooner. If the router is slower than the setting says, a live flow can be ended. Both its ends then get an ICMP error."
 remedy = "Set `timing.router_hold_time` to what your router takes."

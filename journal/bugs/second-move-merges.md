@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["B14"]
+breaks = ["B14", "P21"]
 harm = "delay"
 summary = "If slots leave an instance that is still working off a moved backlog, its own flows wait behind that backlog."
 when = "An instance has just taken slots with a backlog, and gives up some slot before that has left."

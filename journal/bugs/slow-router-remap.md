@@ -3,7 +3,7 @@ status = "requirement"
 harm = "wrong answer"
 summary = "After an instance's death, a router that is slow to leave a frozen switch lets a UDP client get another port with no error."
 severity = "medium"
-breaks = ["B6", "D52"]
+breaks = ["B6", "D52", "B13", "N1"]
 when = "An instance dies, a switch freezes, and the router goes on sending to that switch for longer than `timing.router_hold_time`."
 effect = "A UDP client of the dead instance can get another port or backend before any error. Nothing can tell that flow from a new one, so the status warns and `ferry_worker_flows_opened_in_doubt_total` counts it. The client gets its error if the switch wakes."
 remedy = "Set `timing.router_hold_time` to what your router takes. The shipped BIRD files take 9 s of the default 30."

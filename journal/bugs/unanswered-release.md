@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "medium"
-breaks = ["B9"]
+breaks = ["B9", "P11"]
 harm = "reordering"
 summary = "A move can reorder packets if a next hop answers no ping, or its path stalls."
 when = "A next hop answers no ping, and the paths to it from two instances differ by over 30 ms. Or the path from a move's source stalls: for half a second at a gigabit if that next hop always answers late, and otherwise for over 14 s."

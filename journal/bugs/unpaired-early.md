@@ -3,7 +3,7 @@ status = "open"
 severity = "low"
 harm = "refusal"
 summary = "A host can get a second public address while its own has free ports, and some servers then refuse it."
-breaks = ["N18"]
+breaks = ["N18", "N58", "P78"]
 when = "The shared pool is 86% full with 128 slots, 72% with 512, or 50% with 2,048. With 16,384 slots, one new flow in a hundred has it once the pool is a quarter full. Even in a nearly empty pool, half of the hosts have it once or twice in 1,000 connections."
 effect = "A new flow leaves from another public address than its host's other flows. Passive FTP and some sign-in services refuse such a connection. No open flow changes."
 remedy = "Found a large tier with `slots = 4096`, add public addresses, or give the tenant one address of its own."

@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["B7"]
+breaks = ["B7", "P34", "P36"]
 harm = "wrong answer"
 summary = "If a paused machine is resumed minutes after its failover, the answers to its last UDP requests can pass in other flows, in a few cases."
 when = "A machine is paused as it sends, and resumed over two minutes after its failover. Its requests were for a backend that has two VIPs or a client behind the NAT, and no other port could be shown to that backend. Or the log has lost all word of that machine."

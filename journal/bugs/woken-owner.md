@@ -3,7 +3,7 @@ status = "limit"
 harm = "wrong answer"
 summary = "A paused machine that wakes after its failover can send what it had in hand, under its old mappings."
 severity = "medium"
-breaks = ["B4", "B7"]
+breaks = ["B4", "B7", "N1"]
 when = "A machine is paused, and resumed after its slots have failed over."
 effect = "It can send what it had in hand, under its old mappings. If its clock stood still, that includes what came in the first 60 ms of the pause. Until it is known to have stopped, new UDP in its former slots has an eighth of the ports, and none after four such failures of one slot."
 remedy = "Kill a paused machine instead of resuming it. Start a failed instance again at its address, or run `ferry forget --instance`."

@@ -9,7 +9,7 @@ from .verdicts import ALONE, CASES
 
 PAGE = ROOT / "tools/promises/README.md"
 PAST_RUNS, PAST_AUDITS = ROOT / "journal/runs/promise-runs.md", ROOT / "journal/runs/audit-results.md"
-ROW = re.compile(r"(?m)^(\| ([BDN]\d+) \|.*\| )([^|]*) \|$")
+ROW = re.compile(r"(?m)^(\| ([BDNP]\d+) \|.*\| )([^|]*) \|$")
 CASES_CELL = re.compile(r"[^|]*\| $")
 BY_BUGS = re.compile(r"^\*\*BROKEN\*\* by .*\. By its cases: ")
 NOT_CHECKED = "not checked"
