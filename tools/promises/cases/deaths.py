@@ -8,13 +8,13 @@ def slots_of(t, instance):
 
 
 def dns_after_a_death(t):
-    """Kills an instance, and tries a new query every 5 ms. Returns when refusals came, in seconds since."""
+    """Kills an instance, and tries a new query every 5 ms. Returns when each client's first refusal came, in seconds since."""
     t.signal("KILL", "instance-0")
     began = now()
     for n in range(1, 3000):
         t.send(TENANTS, udp(tenant(n), DNS, message(53, n)))
         sleep(0.005)
-    return [s.at - began for s in t.seen if s.proto == ICMP]
+    return sorted({s.dst[0]: s.at - began for s in reversed(t.seen) if s.proto == ICMP}.values())
 
 
 @case("quarantine", "D43 D49", 20, load=SLEEPS)

@@ -60,6 +60,7 @@ class Flow:
     sent: list[Sent] = dataclasses.field(default_factory=list)
     ways: list[tuple[Way, float, float]] = dataclasses.field(default_factory=list)  # with when each was first and last seen
     told: list[float] = dataclasses.field(default_factory=list)
+    repeats: int = 0  # how many of those refusals came a second time
     newest: dict[tuple[bool, int], int] = dataclasses.field(default_factory=dict)
     is_open: bool = False
 
@@ -74,6 +75,11 @@ def is_intact(seen: Seen) -> bool:
     if seen.proto == UDP:
         return seen.data == filled(seen.data[:12])
     return checksum(seen.ip[12:20] + struct.pack("!HH", TCP, len(seen.ip) - 20) + seen.ip[20:]) == bytes(2)
+
+
+def is_repeat(seen: Seen) -> bool:
+    """A successor's second error for a client that it has refused: code 13, about a datagram with no data."""
+    return seen.proto == ICMP and seen.ip[20:22] == bytes([3, 13]) and seen.data[9] == UDP and seen.data[24:26] == b"\0\x08"
 
 
 def reversed_way(way: Way) -> Way:
@@ -229,6 +235,8 @@ class Crowd:
 
     def receive_error(self, seen: Seen) -> None:
         quote = Seen.parse(seen.at, seen.hop, seen.via, seen.vni, seen.data)
+        if is_repeat(seen):
+            return self.receive_repeat(seen, quote)
         flow, index = self.by_quote.get((quote.ip[4:6], (seen.vni, quote.src, quote.dst)), (None, 0))
         if not flow:
             return self.wrong["misdelivered"].append(f"an error about a packet that was not sent from there: {seen}")
@@ -240,6 +248,14 @@ class Crowd:
             flow.told.append(seen.at)
             if seen.dst[0] != flow.client[0]:
                 self.blame("misdelivered", flow, seen)
+
+    def receive_repeat(self, seen: Seen, quote: Seen) -> None:
+        """Each refusal may come once more. That accounts for no packet, and excuses no remap."""
+        flow = self.by_client.get((UDP, seen.vni, quote.src))
+        if flow and (seen.dst[0], quote.dst) == (flow.client[0], flow.kind.target) and flow.repeats < len(flow.told):
+            flow.repeats += 1
+        else:
+            self.wrong["misdelivered"].append(f"a second error for a client that has had no first: {seen}")
 
     # Judging
 
