@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::api::{
-    BackOff, Failover, Fate, ForeignNode, InstanceStatus, LinkFault, NarrowPaths, SizeStatus, Status,
+    BackOff, CutOff, Failover, Fate, ForeignNode, InstanceStatus, LinkFault, NarrowPaths, SizeStatus, Status,
     UnfitLinks,
 };
 use crate::config::MAX_FLOWS_PER_SLOT;
@@ -204,14 +204,17 @@ impl Found {
 
     fn next_hops(&mut self, status: &Status) {
         let mut unanswered = BTreeMap::<_, Vec<_>>::new();
-        for instance in &status.instances {
+        // Answers come back through the switches.
+        let judges =
+            Vec::from_iter(status.instances.iter().filter(|it| it.cut_off != Some(CutOff::Switches)));
+        for instance in &judges {
             instance
                 .silent_next_hops
                 .iter()
                 .for_each(|via| unanswered.entry(via).or_default().push(instance.id));
         }
         for (via, instances) in unanswered {
-            let message = if instances.len() == status.instances.len() {
+            let message = if instances.len() == judges.len() {
                 format!("{via} answers no instance")
             } else {
                 format!("{via} does not answer {}", named("instance", "instances", &instances))

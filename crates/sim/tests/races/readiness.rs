@@ -88,6 +88,17 @@ fn a_spare_that_no_switch_reaches_is_passed_over_and_the_operator_is_told_why() 
     script.end();
 }
 
+/// The switches hear it, and it hears none of them, so it gets no answer from any next hop either.
+#[test]
+fn an_instance_whose_own_firewall_drops_its_port_is_told_so_and_no_next_hop_is_blamed() {
+    let mut script = Script::with(Setup::plain(4));
+    let problems =
+        ferry_wire::problems::of(&script.now(&SWITCHES, mute(&[B], BREAKS), s(60)).wait(s(15)).status());
+    let messages = Vec::from_iter(problems.iter().map(|it| &it.message));
+    assert!(messages.iter().any(|it| it.contains("instance 1 is cut off from the switches")), "{messages:?}");
+    assert!(!messages.iter().any(|it| it.contains("next hop") || it.contains("not answer")), "{messages:?}");
+}
+
 /// B was chosen before anybody knew, and for a while no state gets through to it either.
 #[test]
 fn an_operation_turns_to_another_spare_when_its_destination_is_found_to_be_cut_off() {

@@ -1,7 +1,7 @@
 //! Which switches are dead: neither this coordinator nor any worker has heard them for so long that the router has
 //! left them. One that only the coordinators cannot reach is not dead, since it may carry traffic all the same.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use ferry_wire::{NodeId, SwitchId, Time, WorkerId};
 
@@ -13,6 +13,8 @@ use crate::timing::Timing;
 pub struct DeadSwitches {
     /// When each worker last named the switches that it does not hear, and those.
     reports: BTreeMap<WorkerId, (Time, Vec<SwitchId>)>,
+    /// The workers that hear no switch at all.
+    pub deaf: BTreeSet<WorkerId>,
     /// The switches that nobody hears, and since when.
     silent_since: BTreeMap<SwitchId, Time>,
 }
@@ -55,6 +57,9 @@ impl FailureDetector {
     /// Only the workers that this coordinator hears can say. If it hears none, it may itself be cut off.
     pub(super) fn look_for_dead_switches(&mut self, now: Time, cluster: &ClusterState) {
         let timing = cluster.timing();
+        let reporters = self.dead_switches.reports.keys().copied();
+        self.dead_switches.deaf =
+            reporters.filter(|&it| self.worker_misses_every_switch(now, it, cluster)).collect();
         let silent_since = &self.dead_switches.silent_since;
         let is_heard = |node| self.has_heard(node, cluster) && self.is_reachable(now, node, &timing);
         let is_silent = |&id: &SwitchId| {

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use ferry_wire::message::MAX_SILENT_NEXT_HOPS;
-use ferry_wire::{Owner, Side, Time, WorkerId};
+use ferry_wire::{Owner, Time, WorkerId};
 
 use super::routes::RouteIndex;
 use crate::coordinator::state::ClusterState;
@@ -117,8 +117,7 @@ impl Echoes {
         workers: &[Owner],
         routes: &RouteIndex,
     ) -> bool {
-        let next_hops: usize = Side::ALL.into_iter().map(|side| routes.next_hops(side).len()).sum();
-        let margin = NOTICED_WITHIN + NOTICED_WITHIN_EACH * next_hops as u32;
+        let margin = NOTICED_WITHIN + NOTICED_WITHIN_EACH * routes.count_next_hops();
         self.reports(workers)
             .filter_map(|report| report.silent_since(via))
             .any(|since| since + margin <= answered_at)

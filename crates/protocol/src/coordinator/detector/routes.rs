@@ -54,6 +54,11 @@ impl RouteIndex {
         self.by_side[side as usize].keys()
     }
 
+    /// One that leads to several sides counts for each.
+    pub fn count_next_hops(&self) -> u32 {
+        self.by_side.iter().map(|of_side| of_side.len() as u32).sum()
+    }
+
     /// Those that `edge.routes` lists.
     pub fn edge_next_hops(&self, side: Side) -> impl Iterator<Item = &SocketAddr> {
         self.edge.iter().filter(move |route| route.side == side).flat_map(|route| &route.via)

@@ -4,7 +4,7 @@
 //! from a side only if *no* next hop of that side answers it, while that side steadily answers those that serve,
 //! and has answers to spare. Otherwise they may simply be taking all that there are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -17,6 +17,9 @@ use super::routes::RouteIndex;
 const SILENT_FOR: Duration = Duration::from_secs(2);
 /// A next hop that rations its answers leaves every worker without one now and then.
 const STEADY_FOR: Duration = Duration::from_secs(5);
+/// A worker's first report waits until it has pinged every next hop, and repeated that for each mute one. So it is given
+/// [`SILENT_FOR`], and this much more for each next hop.
+const STARTS_WITHIN_EACH: Duration = Duration::from_millis(5);
 
 /// A side's next hops, of which a worker must not lose all.
 #[derive(Clone, Copy)]
@@ -38,6 +41,8 @@ const GROUPS: [Group; 4] = [
 #[derive(Default)]
 pub struct Sides {
     workers: BTreeMap<Owner, [Standing; GROUPS.len()]>,
+    /// The members that have yet to report, each with the time by which it should have.
+    starting: BTreeMap<Owner, Time>,
     /// Whether each group steadily answers at least half of the workers that serve.
     is_answering: [bool; GROUPS.len()],
 }
@@ -70,8 +75,12 @@ impl Sides {
     }
 
     /// `serving` are the workers that have slots and are heard.
-    pub fn look(&mut self, now: Time, serving: &[Owner], is_member: impl Fn(Owner) -> bool) {
-        self.workers.retain(|&owner, _| is_member(owner));
+    pub fn look(&mut self, now: Time, serving: &[Owner], members: &BTreeSet<Owner>, routes: &RouteIndex) {
+        self.workers.retain(|owner, _| members.contains(owner));
+        let due_at = now + SILENT_FOR + STARTS_WITHIN_EACH * routes.count_next_hops();
+        let starting = members.iter().filter(|owner| !self.workers.contains_key(owner));
+        self.starting =
+            starting.map(|&owner| (owner, self.starting.get(&owner).copied().unwrap_or(due_at))).collect();
         self.is_answering = std::array::from_fn(|group| {
             let standings = serving.iter().filter_map(|owner| Some(self.workers.get(owner)?[group]));
             let steady = standings.filter(|it| now - it.steady_since >= STEADY_FOR).count();
@@ -79,7 +88,17 @@ impl Sides {
         });
     }
 
+    /// Whether next hops answer the other workers, and this one is still pinging them for the first time.
+    pub fn is_starting(&self, now: Time, worker: Owner) -> bool {
+        self.is_answering.contains(&true)
+            && !self.workers.contains_key(&worker)
+            && self.starting.get(&worker).is_none_or(|&due_at| now < due_at)
+    }
+
     pub fn lost_by(&self, now: Time, worker: Owner) -> Option<Side> {
+        if self.is_starting(now, worker) {
+            return None;
+        }
         let standings = self.workers.get(&worker).unwrap_or(&NEW);
         let lost = (0..GROUPS.len())
             .find(|&group| self.is_answering[group] && now - standings[group].silent_since >= SILENT_FOR);
@@ -116,7 +135,7 @@ mod tests {
         lost_by(1, silent)
     }
 
-    /// The same for any worker. A third has yet to report.
+    /// The same for any worker. A third has joined two seconds before the end, and a fourth at the start. Neither has reported.
     fn lost_by(asked: u32, silent: impl Fn(u32, u64) -> std::ops::Range<u16>) -> Option<Side> {
         let via = |port| SocketAddr::from(([10, 0, 0, 1], port));
         let route = |port| Route {
@@ -141,16 +160,16 @@ mod tests {
                 let report: Vec<_> = silent(id, second).take(MAX_SILENT_NEXT_HOPS).map(via).collect();
                 sides.handle_report(now, worker(id), &report, &report, &routes);
             }
-            sides.look(now, &[worker(0)], |_| true);
+            let members = (0..4).filter(|&id| id != 2 || second >= 8).map(worker).collect();
+            sides.look(now, &[worker(0)], &members, &routes);
         }
         sides.lost_by(now, worker(asked))
     }
 
-    // Known issue: journal/bugs/starting-called-cut-off.md
     #[test]
-    #[should_panic(expected = "is called cut off")]
     fn a_worker_that_is_still_pinging_its_next_hops_for_the_first_time_has_lost_none() {
         assert_eq!(lost_by(2, |_, _| 0..0), None, "a worker that has yet to report is called cut off");
+        assert!(lost_by(3, |_, _| 0..0).is_some(), "one that never reports is not");
     }
 
     #[test]

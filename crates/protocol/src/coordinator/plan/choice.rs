@@ -37,7 +37,7 @@ pub struct Proposal {
 impl Fleet<'_> {
     /// How many instances the tier could have serve without an operator. Each of their workers needs a slot.
     pub fn available(&self) -> u16 {
-        self.candidates(&Goal::Rebalance, Leeway { unreached: true, ..Leeway::default() }).len() as u16
+        self.candidates(&Goal::Keep(1), Leeway { unreached: true, ..Leeway::default() }).len() as u16
     }
 
     /// How many instances will serve once an operator's goal is reached, or why it cannot be.
@@ -221,6 +221,8 @@ impl Fleet<'_> {
             let is_avoided = instance.cordoned || is_spare && instance.backed_off;
             instance.can_serve()
                 && *goal != Goal::Drain(id)
+                // A command waits for it. The leader would keep other operations waiting, and may as well begin later.
+                && !(is_spare && instance.is_starting && goal.is_automatic())
                 && (!instance.needs_drain || leeway.ignored)
                 && (!is_avoided || leeway.any_host || *goal == Goal::Fill(id))
                 && (!is_spare || instance.may_take_slots(leeway) || *goal == Goal::Fill(id))
@@ -237,7 +239,7 @@ impl Fleet<'_> {
                 instance.backed_off,
                 instance.cordoned,
             );
-            let is_degraded = is_spare && instance.lacks_redundancy;
+            let is_degraded = [instance.is_starting, instance.lacks_redundancy].map(|it| is_spare && it);
             (
                 *goal != Goal::Fill(id),
                 instance.needs_drain,
