@@ -21,7 +21,7 @@ Without that search, a narrow link that sends no ICMP would have been found for 
 
 ## Cost
 
-Behind such a link, a worker finds the MTU for each further network about five seconds after its first large packet, and they take turns. Their large packets are lost meanwhile. A move passes on only the pinged network's figure.
+That [lost packets](narrow-link.md), and has since been changed. Behind such a link, a worker found the MTU for each further network about five seconds after its first large packet, and they took turns. Their large packets were lost meanwhile. A move passed on only the pinged network's figure.
 Nothing changes where the pings go to the outside or to backends, or where they find no less than the host says.
 
 ## Tests

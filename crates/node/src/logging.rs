@@ -95,6 +95,12 @@ pub(crate) fn event(node: NodeId, event: &Event) {
         ),
         Event::NextHop { via, answers: false } => warn!(%node, %via, "a next hop answers no marker"),
         Event::NextHop { via, answers: true } => info!(%node, %via, "a next hop answers again"),
+        Event::Router { via, vni, answers: false } => {
+            warn!(%node, %via, vni, "a next hop answers no ping in a VNI")
+        }
+        Event::Router { via, vni, answers: true } => {
+            info!(%node, %via, vni, "a next hop answers in a VNI again")
+        }
         Event::Leading { term } => info!(%node, term, "leading"),
         Event::Deposed => warn!(%node, "deposed"),
         Event::Logged { index, version, records } => {

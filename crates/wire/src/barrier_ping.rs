@@ -23,14 +23,27 @@ pub struct BarrierPing {
     pub via: SocketAddr,
     /// Which of the worker's source ports it was sent from.
     pub port: u8,
-    /// Rises with each barrier ping that this life of the worker sends.
+    /// Rises with each barrier ping that this life of the worker sends. But see [`Self::number_in_vni`].
     pub number: u64,
     pub sent_at: Time,
     /// Which of the tier's addresses it was sent from.
     pub source: u32,
 }
 
+/// In a ping's `number`: the next 31 bits are a VNI, and only the lower half counts.
+const IN_VNI: u64 = 1 << 63;
+
 impl BarrierPing {
+    /// The `number` of a ping that only asks whether the next hop's router in this VNI is alive, and follows no packets.
+    pub fn number_in_vni(vni: u32, count: u32) -> u64 {
+        IN_VNI | u64::from(vni) << 32 | u64::from(count)
+    }
+
+    /// The VNI and the count of such a ping.
+    pub fn in_vni(&self) -> Option<(u32, u32)> {
+        (self.number & IN_VNI != 0).then_some((((self.number & !IN_VNI) >> 32) as u32, self.number as u32))
+    }
+
     /// The echo request. Its TTL is 1, so nobody beyond the next hop can see it or answer it.
     /// Zeros before its data bring it up to `least_bytes`.
     pub fn request(

@@ -54,6 +54,8 @@ pub enum Event {
     Unconfirmed { epoch: Epoch, next_hops: Vec<SocketAddr> },
     /// A next hop has stopped answering this worker's barrier pings, or answers again.
     NextHop { via: SocketAddr, answers: bool },
+    /// Likewise for its router in a further VNI whose routes have a health check.
+    Router { via: SocketAddr, vni: u32, answers: bool },
 
     /// A coordinator leads in this term.
     Leading { term: u64 },

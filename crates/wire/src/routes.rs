@@ -28,8 +28,9 @@ pub struct Target {
     pub mac: [u8; 6],
 }
 
-/// What the routes of one group have in common: `via`, `bundled`, `health_check` and `mtu`.
-type Settings = (Vec<SocketAddr>, bool, bool, Option<u16>);
+/// What the routes of one group have in common: `via`, `bundled`, `health_check` and `mtu`. Routes that can fail over
+/// also have the same VNI, since each VNI has its own routers at those next hops.
+type Settings = (Vec<SocketAddr>, bool, bool, Option<u16>, Option<u32>);
 
 #[derive(Clone, Debug, Default)]
 struct Group {
@@ -136,7 +137,7 @@ impl Routes {
 
     fn join_group(&mut self, network: Network, vni: u32, route: Route) -> Target {
         let Route { prefix, mac, gateway, .. } = route;
-        let group = *self.group_numbers.entry(settings(route)).or_insert_with_key(|settings| {
+        let group = *self.group_numbers.entry(settings(vni, route)).or_insert_with_key(|settings| {
             let number = self.free_groups.pop().unwrap_or_else(|| {
                 self.groups.push(Group::default());
                 self.groups.len() as u32 - 1
@@ -152,7 +153,7 @@ impl Routes {
     }
 
     fn remove(&mut self, network: Network, vni: u32, route: Route) {
-        let (prefix, settings) = (route.prefix.trunc(), settings(route));
+        let (prefix, settings) = (route.prefix.trunc(), settings(vni, route));
         if self.by_vni.get(vni, prefix).is_some_and(|target| target.network == network) {
             self.by_vni.set(vni, prefix, None);
         }
@@ -276,16 +277,32 @@ impl Routes {
         let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes, .. })| {
             let (&(network, prefix), &(mac, gateway)) = routes.first_key_value()?;
             let (vni, _) = *self.named.get(&network.named_tenant()?)?;
-            let (via, bundled, health_check, mtu) = settings.clone();
+            let (via, bundled, health_check, mtu, _) = settings.clone();
             let route = Route { side: Side::Tenants, prefix, via, mac, bundled, gateway, health_check, mtu };
             Some((Target { network, vni, group, mac }, route))
         });
         self.edge_routes.iter().cloned().chain(named)
     }
 
+    /// The routes that have this next hop, each with its prefix and its `gateway`. It looks at every group.
+    pub fn through(&self, via: SocketAddr) -> impl Iterator<Item = (Target, IpNet, Option<IpAddr>)> {
+        let groups = (0..).zip(&self.groups).filter(move |(_, group)| group.settings.0.contains(&via));
+        groups.flat_map(move |(group, Group { routes, .. })| {
+            routes.iter().filter_map(move |(&(network, prefix), &(mac, gateway))| {
+                Some((Target { network, vni: self.vni(network)?, group, mac }, prefix, gateway))
+            })
+        })
+    }
+
     /// No group has so high a number.
     pub fn group_count(&self) -> usize {
         self.groups.len()
+    }
+}
+
+impl Route {
+    pub fn can_fail_over(&self) -> bool {
+        self.health_check && self.via.len() > 1
     }
 }
 
@@ -305,8 +322,9 @@ fn ipv6_macs(named: &Named) -> impl Iterator<Item = (u32, [u8; 6], TenantId)> {
     routes.map(|route| (named.tenant.vni, route.mac, named.id))
 }
 
-fn settings(Route { via, bundled, health_check, mtu, .. }: Route) -> Settings {
-    (via, bundled, health_check, mtu)
+fn settings(vni: u32, route: Route) -> Settings {
+    let vni = route.can_fail_over().then_some(vni);
+    (route.via, route.bundled, route.health_check, route.mtu, vni)
 }
 
 /// Linux sends from 127.0.0.1 for a program that has not bound its socket, so that stands for any next hop on loopback.

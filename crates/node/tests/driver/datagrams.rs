@@ -36,6 +36,7 @@ fn datagrams_of_all_sizes_arrive_in_order_and_egress_leaves_bare() {
         assert!(worker.hear() == Heard::Datagram(life(SWITCH, 1), payload));
     }
     let exit = ferry_protocol::Exit {
+        is_urgent: false,
         path: ferry_protocol::EgressPath { via: edge, port: 0 },
         flow: None,
         charges: 0,

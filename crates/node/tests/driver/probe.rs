@@ -116,9 +116,10 @@ impl Machine for Probe {
         if let Some(path) = self.marks {
             out.marked.push(path);
             for bytes in 1..=self.barrier_pings {
-                out.egress.push(ferry_protocol::Exit { path, flow: None, charges: 0 }, |out| {
-                    out.extend(&[0; 1000][..bytes])
-                });
+                out.egress
+                    .push(ferry_protocol::Exit { path, flow: None, charges: 0, is_urgent: false }, |out| {
+                        out.extend(&[0; 1000][..bytes])
+                    });
                 out.marked.push(path);
             }
             (out.marks_for_move, out.leased_until) = (true, Time::NEVER);

@@ -11,9 +11,10 @@ use ferry_flows::Charge;
 use ferry_wire::log::Move;
 use ferry_wire::message::Transfer;
 use ferry_wire::{Epoch, Network, Owner, SlotId, Time};
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 
 use super::NextHops;
+use super::unlogged::public_port;
 use crate::membership::Membership;
 
 /// A worker's queue keeps nothing for over five seconds, and the kernel gives up on ARP sooner. A path that delivers
@@ -32,6 +33,8 @@ const MOST_BYTES: usize = 64 << 20;
 const OVERHEAD_BYTES: usize = 48;
 /// A turn lets this many more packets go than it has kept, so that other next hops' packets do not wait for them all.
 const LET_GO_PER_TURN: usize = 256;
+/// To find the packets of flows that have ended takes a pass over all, so that is done no more often than this.
+const SEEK_FREED_EVERY: Duration = Duration::from_millis(10);
 
 /// A side, a slot and a destination address: all that a flow's packets in one direction are routed by.
 type Line = (Network, SlotId, u32);
@@ -52,6 +55,9 @@ pub struct HeldForOrder {
     /// No wait is over before this.
     due_at: Time,
     ask_at: Time,
+    /// The public ports that have been freed since their packets were last sought, and when those may next be.
+    freed: HashSet<SocketAddr>,
+    seek_freed_at: Time,
 }
 
 struct Wait {
@@ -165,27 +171,50 @@ impl HeldForOrder {
         true
     }
 
+    /// The NAT log is told that this port is free, and will soon name another flow for it. So its packets wait no longer.
+    pub fn note_freed(&mut self, slot: SlotId, port: SocketAddr) {
+        if self.bytes > 0 && self.slots.contains_key(&slot) {
+            self.freed.insert(port);
+        }
+    }
+
     /// Drops the packets that `which` picks, by the network that each goes to. Returns their charges.
     pub fn drop_those(&mut self, which: impl Fn(Network, &[u8]) -> bool) -> Vec<Option<Charge>> {
-        let mut dropped = Vec::new();
+        self.take_those(which).into_iter().map(|(.., charge)| charge).collect()
+    }
+
+    fn take_of_freed_ports(&mut self, now: Time) -> Vec<Packet> {
+        if self.freed.is_empty() || now < self.seek_freed_at {
+            return Vec::new();
+        }
+        self.seek_freed_at = now + SEEK_FREED_EVERY;
+        let freed = std::mem::take(&mut self.freed);
+        self.take_those(|to, packet| {
+            to == Network::OUTSIDE && public_port(packet).is_some_and(|it| freed.contains(&it.into()))
+        })
+    }
+
+    fn take_those(&mut self, which: impl Fn(Network, &[u8]) -> bool) -> Vec<Packet> {
+        let mut taken = Vec::new();
         for wait in self.waits.values_mut() {
-            wait.packets.retain(|(line, packet, charge)| {
+            wait.packets.retain_mut(|(line, packet, charge)| {
                 let is_picked = which(line.0, packet);
                 if is_picked {
                     wait.bytes -= packet.len() + OVERHEAD_BYTES;
                     self.bytes -= packet.len() + OVERHEAD_BYTES;
                     shorten(&mut self.lines, *line);
-                    dropped.push(*charge);
+                    taken.push((*line, std::mem::take(packet), *charge));
                 }
                 !is_picked
             });
         }
-        dropped
+        taken
     }
 
     /// Some of the packets whose wait is over, in order. Call it once a turn.
     pub fn take_due(&mut self, now: Time) -> Vec<Packet> {
-        let (most, mut due) = (LET_GO_PER_TURN + std::mem::take(&mut self.kept_in_turn), Vec::new());
+        let (most, mut due) =
+            (LET_GO_PER_TURN + std::mem::take(&mut self.kept_in_turn), self.take_of_freed_ports(now));
         if self.bytes > MOST_BYTES
             && let Some(longest) = self.waits.values_mut().max_by_key(|wait| wait.bytes)
         {
@@ -220,7 +249,7 @@ impl HeldForOrder {
     }
 
     pub fn due_at(&self) -> Time {
-        self.due_at
+        if self.freed.is_empty() { self.due_at } else { self.due_at.min(self.seek_freed_at) }
     }
 }
 

@@ -1,6 +1,7 @@
 //! What a worker has learned about one next hop: whether it answers pings, whether it does so in time for a hold, and
 //! whether it drops some.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use ferry_wire::barrier_ping::BarrierPing;
 
 use super::path::Path;
 use crate::LIVENESS_PROBE_PORT;
+use crate::timing::before;
 
 pub const PATHS_PER_HOP: usize = LIVENESS_PROBE_PORT + 1;
 /// A next hop is *late* once so many answers in a row have taken longer than a hold can wait. A router whose processor is
@@ -23,6 +25,10 @@ pub struct Hop {
     pub via: SocketAddr,
     /// In the order of their ports. The first says whether the next hop is silent.
     pub paths: [Path; PATHS_PER_HOP],
+    /// The path to each of its [further routers](super::health), by their VNIs.
+    pub routers: BTreeMap<u32, Path>,
+    /// How far apart their probes must be, for all that is known of its limit on pings. None before the first.
+    pub router_gap: Option<Duration>,
     /// One path's copies of a ping find an address for all, so no other path sends any until then.
     pub copied_until: Time,
     /// Whether nothing has been answered since the last copies. More would then most likely only use up answers.
@@ -42,6 +48,8 @@ impl Hop {
         Self {
             via,
             paths: Default::default(),
+            routers: BTreeMap::new(),
+            router_gap: None,
             copied_until: Time::ZERO,
             are_copies_unanswered: false,
             probed_at: None,
@@ -71,13 +79,23 @@ impl Hop {
         may_answer && self.slow_answers_left > 0 && now >= self.given_up_until
     }
 
+    /// When it was last seen to have dropped a ping.
+    pub fn dropped_at(&self) -> Time {
+        before(self.limits_until, LIMITS_FOR)
+    }
+
+    /// An answer that is quicker than the wait for it has been is that to a repeat.
+    pub fn note_whether_dropped(&mut self, now: Time, round_trip: Duration, unanswered_for: Duration) {
+        if round_trip < unanswered_for {
+            self.limits_until = now + LIMITS_FOR;
+        }
+    }
+
     pub fn note_answer(&mut self, now: Time, barrier_ping: &BarrierPing, wait_in_hold: Duration) {
         let round_trip = now - barrier_ping.sent_at;
         self.slow_answers_left =
             if round_trip < wait_in_hold { LATE_AFTER } else { self.slow_answers_left.saturating_sub(1) };
-        if round_trip < self.paths[usize::from(barrier_ping.port)].unanswered_for {
-            self.limits_until = now + LIMITS_FOR;
-        }
+        self.note_whether_dropped(now, round_trip, self.paths[usize::from(barrier_ping.port)].unanswered_for);
         (self.are_copies_unanswered, self.alive_elsewhere_until) = (false, Time::ZERO);
         self.paths.iter_mut().for_each(|path| path.note_next_hop_answers(now, barrier_ping));
     }

@@ -73,6 +73,11 @@ impl MtuSearch {
         self.mtu
     }
 
+    /// The largest size that probes show to pass, or zero.
+    pub fn confirmed(&self) -> usize {
+        self.confirmed.min(self.mtu)
+    }
+
     /// What the host last said, if the MTU is less.
     pub fn higher_host(&self) -> Option<usize> {
         (self.mtu < self.host).then_some(self.host)

@@ -77,7 +77,7 @@ pub struct Path {
     /// When the last barrier ping that its next hop has answered was sent.
     pub alive_at: Option<Time>,
     /// Of the last answer.
-    round_trip: Duration,
+    pub round_trip: Duration,
     /// The shortest, from the last answer before the last probe on.
     quickest: Duration,
     /// How many paths awaited an answer when the last barrier ping was sent.
@@ -143,12 +143,24 @@ impl Path {
         (self.is_in_doubt, self.is_checked) = (true, is_checked);
     }
 
+    /// Has a probe sent to a further router, which is as far away as the first of its next hop.
+    pub fn probe_router(&mut self, first_round_trip: Duration) {
+        (self.wanted, self.is_checked) = (true, true);
+        if self.alive_at.is_none() {
+            self.round_trip = first_round_trip;
+        }
+    }
+
     /// The limit on repeats has put off this path's. That time counts as unanswered too, or next hops that die together
     /// would be found late. It is capped, so that silence still takes three unanswered pings.
     pub fn note_put_off(&mut self, by: Duration) {
         if self.queued_since.is_none() {
             self.unanswered_for += by.min(MAX_RETRANSMIT);
         }
+    }
+
+    pub fn repeat_though_silent(&mut self, now: Time) {
+        self.retransmit_at = self.retransmit_at.or(Some(now + self.timeout()));
     }
 
     pub fn forget_old_round_trips(&mut self) {

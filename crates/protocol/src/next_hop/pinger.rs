@@ -10,8 +10,9 @@ use arrayvec::ArrayVec;
 use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::{Owner, Time};
 
+use super::health::RouterId;
 use super::path::{FEW_PATHS, LAST_CHANCE, LivenessProbe, MAX_RETRANSMIT, MIN_RETRANSMIT, RETIRED, after};
-use super::{NextHops, PATHS_PER_HOP, Pending};
+use super::{NextHops, PATHS_PER_HOP, PathId, Pending};
 use crate::membership::Membership;
 use crate::{EgressPath, LIVENESS_PROBE_PORT};
 
@@ -90,9 +91,7 @@ impl NextHops {
 
     /// Has a barrier ping repeated, though its path is silent or an earlier move has given up on it.
     pub fn ask_again(&mut self, now: Time, pending: Pending) {
-        self.change_path(pending.path, |path| {
-            path.retransmit_at = path.retransmit_at.or(Some(now + path.timeout()));
-        });
+        self.change_path(pending.path, |path| path.repeat_though_silent(now));
     }
 
     pub fn ask_at_once(&mut self, pending: Pending) {
@@ -158,7 +157,7 @@ impl NextHops {
 
     /// Those that have been due for longest go first, so that no next hop's repeats can keep another's back for good.
     fn send_repeats(&mut self, turn: &mut Turn) {
-        let first = (Time::from_nanos(1), EgressPath { via: ([0; 4], 0).into(), port: 0 });
+        let first = (Time::from_nanos(1), EgressPath { via: ([0; 4], 0).into(), port: 0 }.into());
         let due = self.due.range(first..).take_while(|&&(at, _)| turn.now >= at).take(REPEATS_PER_TURN);
         let mut sent = 0;
         for (due_at, path) in due.copied().collect::<ArrayVec<_, REPEATS_PER_TURN>>() {
@@ -173,8 +172,49 @@ impl NextHops {
         }
     }
 
-    /// Sends the ping that is due on a path, unless it was for a move that is over. Returns how many went, with its copies.
-    fn ping(&mut self, turn: &mut Turn, id: EgressPath) -> usize {
+    /// Sends the ping that is due on a path, and has its router judged, if it has one. Returns how many went, with its copies.
+    fn ping(&mut self, turn: &mut Turn, id: PathId) -> usize {
+        let EgressPath { via, port } = id.egress;
+        let (pings, router) = match id.vni {
+            Some(vni) => (self.probe_router(turn, (via, vni)), Some((via, vni))),
+            None => {
+                (self.send_barrier_ping(turn, id.egress), self.health.first_at(via).filter(|_| port == 0))
+            }
+        };
+        let Some(router) = router else { return pings };
+        let hop = &self.hops[self.positions[&via] / PATHS_PER_HOP];
+        let path = id.vni.map_or(&hop.paths[0], |vni| &hop.routers[&vni]);
+        let follow_up = self.health.note_ping(turn.now, router, (hop, path), turn.membership);
+        // Like the router's own repeats, each round of these comes from another address.
+        let source = after(path.source, 1);
+        if follow_up.repeats {
+            self.change_path(id, |path| path.repeat_though_silent(turn.now));
+        }
+        for other in follow_up.others {
+            if self.pinger.has_room_for_extras(turn.now) {
+                self.send_to_router(turn, other, 0, source);
+                self.pinger.count_repeats(turn.now, 1);
+            }
+        }
+        pings
+    }
+
+    fn probe_router(&mut self, turn: &mut Turn, router: RouterId) -> usize {
+        let sent = self.change_path(PathId::to_further(router), |path| {
+            path.note_sent(turn.now, path.sent + 1, turn.crowd, false, false, Duration::ZERO);
+            (path.sent as u32, path.source)
+        });
+        sent.map(|(count, source)| self.send_to_router(turn, router, count, source)).into_iter().count()
+    }
+
+    /// A ping with a count of zero is on no path, and is not repeated.
+    fn send_to_router(&self, turn: &mut Turn, (via, vni): RouterId, count: u32, source: u32) {
+        let number = BarrierPing::number_in_vni(vni, count);
+        turn.send(self.positions[&via] / PATHS_PER_HOP, liveness_path(via), number, source);
+    }
+
+    /// It sends none that was for a move that is over.
+    fn send_barrier_ping(&mut self, turn: &mut Turn, id: EgressPath) -> usize {
         let (now, index, number) = (turn.now, self.positions[&id.via] / PATHS_PER_HOP, self.last_number + 1);
         if id.port > 0 && !self.is_for_move(now) {
             self.change_path(id, |path| (path.wanted, path.retransmit_at) = (false, None));
@@ -257,7 +297,7 @@ impl NextHops {
     }
 }
 
-fn liveness_path(via: SocketAddr) -> EgressPath {
+pub fn liveness_path(via: SocketAddr) -> EgressPath {
     EgressPath { via, port: LIVENESS_PROBE_PORT as u8 }
 }
 

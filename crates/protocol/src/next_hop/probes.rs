@@ -7,8 +7,9 @@ use std::time::Duration;
 use ferry_wire::table::Version;
 use ferry_wire::{NodeId, Owner, Time};
 
+use super::health::RouterId;
 use super::path::{PROBE_EVERY, Path};
-use super::{NextHops, Pending};
+use super::{NextHops, PathId, Pending};
 use crate::EgressPath;
 use crate::membership::Membership;
 
@@ -27,6 +28,10 @@ const PHASE_STEP_MS: u64 = 47;
 /// Nor can a next hop with a limit answer a large tier's workers all at once. So unless it has a health check, it is
 /// given a [`TIER_PROBE_GAP`] for each of them before it counts as silent, up to this.
 const LONGEST_GRACE: Duration = Duration::from_secs(3);
+/// While a next hop drops no ping, each probe of a further router takes one part in so many off the gap between those.
+const ROUTER_GAP_PARTS: u32 = 8;
+/// Probes of further routers that are later than this are not made up for.
+const LONGEST_CATCH_UP: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub struct Probes {
@@ -38,6 +43,8 @@ pub struct Probes {
     checks: BTreeSet<(Time, SocketAddr)>,
     /// Those that have yet to be given a time.
     new_checks: BTreeSet<SocketAddr>,
+    /// For each next hop that has further routers: when one is next probed, and the VNI that their turns have come to.
+    router_turns: BTreeSet<(Time, RouterId)>,
     /// How many workers the tier has, and how many come before this one, as of this version of the routing table.
     workers: u32,
     rank: u32,
@@ -49,6 +56,12 @@ impl Probes {
         self.round = all.filter(|via| !checked.contains(via)).collect();
         self.checks.retain(|(_, via)| checked.remove(via));
         self.new_checks = checked;
+    }
+
+    /// Takes the next hops that have further routers.
+    pub fn configure_routers(&mut self, mut shared: BTreeSet<SocketAddr>) {
+        self.router_turns.retain(|(_, (via, _))| shared.remove(via));
+        self.router_turns.extend(shared.into_iter().map(|via| (Time::ZERO, (via, 0))));
     }
 
     fn count_workers(&mut self, me: Owner, membership: &Membership) {
@@ -77,7 +90,7 @@ impl NextHops {
         if now >= self.probes.turn_at {
             self.probe_in_turn(now);
         }
-        self.poll_checks(now).min(self.probes.turn_at)
+        self.poll_checks(now).min(self.poll_routers(now)).min(self.probes.turn_at)
     }
 
     fn probe_in_turn(&mut self, now: Time) {
@@ -117,6 +130,29 @@ impl NextHops {
             self.probe(now, via, true);
         }
         self.probes.checks.first().map_or(Time::NEVER, |&(at, _)| at)
+    }
+
+    /// The further routers of a next hop take turns, each once a second. But all VNIs share its limit on pings. So the turns begin
+    /// at a pace that any next hop can answer for the whole tier, and keep to that for as long as it drops pings.
+    fn poll_routers(&mut self, now: Time) -> Time {
+        while let Some(&(at, (via, from))) = self.probes.router_turns.first().filter(|&&(at, _)| now >= at) {
+            self.probes.router_turns.pop_first();
+            let (longest_gap, phase) =
+                ((TIER_PROBE_GAP * self.probes.workers).min(PROBE_EVERY), self.probes.phase());
+            let Some(hop) = self.hop_mut(via) else { continue };
+            let Some((&vni, _)) = hop.routers.range(from..).chain(&hop.routers).next() else { continue };
+            let is_first = hop.router_gap.is_none();
+            let known_gap = hop.router_gap.filter(|_| now >= hop.limits_until);
+            let least_gap = known_gap.map_or(longest_gap, |gap| gap - gap / ROUTER_GAP_PARTS);
+            hop.router_gap = Some(least_gap);
+            let gap = least_gap.max(PROBE_EVERY / hop.routers.len() as u32);
+            let round_trip = hop.paths[0].round_trip;
+            self.change_path(PathId::to_further((via, vni)), |path| path.probe_router(round_trip));
+            let since = if now - at < LONGEST_CATCH_UP && !is_first { at } else { now };
+            let gap = if is_first { gap.mul_f64(phase) } else { gap };
+            self.probes.router_turns.insert((since + gap, (via, vni + 1)));
+        }
+        self.probes.router_turns.first().map_or(Time::NEVER, |&(at, _)| at)
     }
 
     fn probe(&mut self, now: Time, via: SocketAddr, is_checked: bool) {

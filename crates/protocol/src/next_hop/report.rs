@@ -41,6 +41,11 @@ impl NextHops {
         }
     }
 
+    /// Whether the link to this next hop has lately dropped a packet.
+    pub fn is_full(&self, via: SocketAddr) -> bool {
+        self.report.full_at.contains_key(&via)
+    }
+
     /// Reports if it is time to, and returns when it next is.
     pub(super) fn poll_report(&mut self, now: Time, membership: &mut Membership) -> Time {
         let report = &mut self.report;

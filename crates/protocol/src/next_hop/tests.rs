@@ -89,6 +89,44 @@ fn no_bundle_waits_for_its_pass_once_a_barrier_ping_is_behind_it() {
     assert_eq!(flush(&mut egress, at(500)).0, PACKETS);
 }
 
+#[test]
+fn at_a_full_link_the_tiers_own_packets_share_no_bundle_with_those_of_flows() {
+    let [source, destination] = ["10.0.0.1:1000", "192.0.2.1:443"].map(|it| it.parse().unwrap());
+    let packet = Packet { source, destination, transport: Transport::Udp, payload: &[] }.to_vec();
+    let mut egress = egress(ROUTE, 1400);
+    flush(&mut egress, at(0));
+    let bundles = [false, true].map(|is_full| {
+        is_full.then(|| egress.next_hops.note_full(at(0), hop(1)));
+        egress.send_translated(Side::Outside.into(), SlotId(0), &packet, Default::default()).unwrap();
+        send(&mut egress, SlotId(0), &[]);
+        egress.send_translated(Side::Outside.into(), SlotId(0), &packet, Default::default()).unwrap();
+        let mut out = Outbox::default();
+        egress.flush(at(1), Duration::ZERO, ME, &mut membership(), &mut out, &mut 0);
+        Vec::from_iter(out.egress.iter().map(|(exit, _)| (exit.charges, exit.is_urgent)))
+    });
+    assert_eq!(bundles, [vec![(2, true)], vec![(1, false), (0, true), (1, false)]]);
+}
+
+#[test]
+fn a_packet_that_is_held_for_order_leaves_when_the_nat_log_is_told_that_its_port_is_free() {
+    let mut egress = egress(ROUTE, 1400);
+    let of = Move { epoch: Epoch(2), source: ME, destination: ME, slots: vec![SlotId(0)] };
+    egress.lend_to_moves().1.begin(at(0), &of, [hop(1)].into_iter());
+    send(&mut egress, SlotId(0), &[1; 600]);
+    let [client, server] = ["10.9.9.9:1", "192.0.2.1:443"].map(|it| it.parse().unwrap());
+    let mut notes = Vec::new();
+    let left = [(1001, 1_000), (1000, 12_000)].map(|(port, us)| {
+        let (protocol, mapping) = (ferry_wire::packet::Protocol::Udp, ([10, 0, 0, 1], port).into());
+        let flow =
+            ferry_wire::survey::Ends { protocol, client, server, mapping, tenant: None, from_backend: false };
+        notes.push(ferry_flows::PortNote { at: at(us), slot: SlotId(0), flow, opened: false, cause: None });
+        egress.read_port_notes(&notes);
+        egress.poll_held_for_order(at(us), &mut membership(), |_, why| panic!("{why}"));
+        flush(&mut egress, at(us)).0
+    });
+    assert_eq!(left, [vec![], vec![1]]);
+}
+
 fn hop(number: u8) -> SocketAddr {
     ([127, 0, 0, number], 4789).into()
 }
@@ -187,6 +225,33 @@ fn a_narrow_link_is_found_for_every_tenant_behind_it() {
     assert_eq!(tenants_behind_one_next_hop([1300, 1300])[15..], [[false; 2]; 45]);
 }
 
+/// Ten tenants are behind a link of 1,400 bytes, and the last answers no pings. The worker has had no packet for any. After so
+/// many seconds it gets one of 1,400 bytes for each. Returns the largest outer packet that leaves, and how many are refused.
+fn first_large_packets_behind_a_narrow_link(seconds: u64, flags: u16) -> (usize, usize) {
+    let route = "{ prefix = '10.0.0.0/24', via = ['127.0.0.1:4789'], mac = '02:00:00:00:00:07' }";
+    let tenants = config(&String::from_iter(
+        (10..20).map(|vni| format!("tenants.t{vni} = {{ vni = {vni}, routes = [{route}] }}\n")),
+    ));
+    let mut egress = Egress::new(&tenants, 1400);
+    egress.note_mtu(hop(1), 1500);
+    ping(&mut egress, 0..seconds, |_, datagram| 28 + datagram.len() <= 1400 && vni_of(datagram) != 19);
+    let [source, destination] = ["192.0.2.1:443", "10.0.0.1:1000"].map(|it| it.parse().unwrap());
+    let mut packet = Packet { source, destination, transport: Transport::Udp, payload: &[0; 1372] }.to_vec();
+    packet[6..8].copy_from_slice(&flags.to_be_bytes());
+    let refused =
+        tenants.tenants.iter().filter(|it| egress.send(it.id.into(), SlotId(0), &packet).is_err()).count();
+    let mut out = Outbox::default();
+    egress.flush(Time::ZERO, Duration::ZERO, ME, &mut membership(), &mut out, &mut 0);
+    (out.egress.iter().map(|(_, datagram)| 28 + datagram.len()).max().unwrap_or(0), refused)
+}
+
+#[test]
+fn a_worker_that_is_given_slots_loses_no_tenants_first_large_packet_at_a_narrow_link() {
+    let (largest, refused) = first_large_packets_behind_a_narrow_link(7, 0);
+    assert!((1200..=1400).contains(&largest) && refused == 0, "{largest} bytes, {refused} refused");
+    assert_eq!(first_large_packets_behind_a_narrow_link(15, ipv4::DONT_FRAGMENT), (0, 10));
+}
+
 #[test]
 fn bundles_fit_their_routes_mtu() {
     let mut egress = egress(&format!("{ROUTE}\nmtu = 1450"), 8900);
@@ -194,9 +259,7 @@ fn bundles_fit_their_routes_mtu() {
     assert!((1300..=1472).contains(&largest), "{largest}");
 }
 
-// Known issue: journal/bugs/hop-flap.md
 #[test]
-#[should_panic(expected = "flows have left a healthy next hop")]
 fn a_worker_that_is_cut_off_keeps_its_flows_with_their_next_hops() {
     let mut egress = egress(&checked_route(), 1400);
     ping(&mut egress, 0..2, |_, _| true);
@@ -208,17 +271,155 @@ fn a_worker_that_is_cut_off_keeps_its_flows_with_their_next_hops() {
 }
 
 /// Two networks have a router each behind the same next hops, and that of one is dead at the first.
-// Known issue: journal/bugs/shared-check.md
-#[test]
-#[should_panic(expected = "another network's router decides")]
-fn each_network_goes_by_its_own_routers_answers() {
-    let routes = format!("{}\n{}", checked_route().replace("outside", "backends"), checked_route());
-    let outside = config(&routes).edge.vni(Side::Outside);
-    let avoids_the_first = [false, true].map(|is_outside_dead| {
-        let mut egress = egress(&routes, 1400);
+/// Returns the result if that is the backends' router, and if it is the outside's.
+fn outside_avoids_the_first_next_hop(routes: &str) -> [bool; 2] {
+    let outside = config(routes).edge.vni(Side::Outside);
+    [false, true].map(|is_outside_dead| {
+        let mut egress = egress(routes, 1400);
         let is_outside = |datagram: &[u8]| edge::packets(datagram).next().unwrap().unwrap().0 == outside;
         ping(&mut egress, 0..3, |via, datagram| via != hop(1) || is_outside(datagram) != is_outside_dead);
         datagrams(&mut egress, &[]).iter().all(|&(via, _)| via != hop(1))
-    });
-    assert_eq!(avoids_the_first, [false, true], "another network's router decides");
+    })
+}
+
+#[test]
+fn each_network_goes_by_its_own_routers_answers() {
+    let (backends, outside) = (checked_route().replace("outside", "backends"), checked_route());
+    for routes in [format!("{backends}\n{outside}"), format!("{outside}\n{backends}")] {
+        assert_eq!(
+            outside_avoids_the_first_next_hop(&routes),
+            [false, true],
+            "another network's router decides"
+        );
+    }
+}
+
+/// The outside's route is the second to check its next hops. Also returns whether a datagram is in its VNI.
+fn with_shared_next_hops() -> (Egress, impl Fn(&[u8]) -> bool) {
+    let routes = format!("{}\n{}", checked_route().replace("outside", "backends"), checked_route());
+    let outside = config(&routes).edge.vni(Side::Outside);
+    (egress(&routes, 1400), move |datagram: &[u8]| {
+        edge::packets(datagram).next().unwrap().unwrap().0 == outside
+    })
+}
+
+fn uses(egress: &mut Egress, next_hop: SocketAddr) -> bool {
+    datagrams(egress, &[]).iter().any(|&(via, _)| via == next_hop)
+}
+
+#[test]
+fn no_cut_changes_a_flows_next_hop_whenever_it_begins_and_ends() {
+    for (from, lasts) in [1990, 2003, 2008, 2500]
+        .into_iter()
+        .flat_map(|from| [300, 430, 445, 470, 520, 1010, 1460].map(|it| (from, it)))
+    {
+        let (mut egress, _) = with_shared_next_hops();
+        ping(&mut egress, 0..1, |_, _| true);
+        let before = datagrams(&mut egress, &[]);
+        for ms in 1000..5500 {
+            ping_at(&mut egress, at(ms * 1000), |_, _| !(from..from + lasts).contains(&ms));
+            assert!(
+                ms % 4 > 0 || datagrams(&mut egress, &[]) == before,
+                "at {ms}, cut for {lasts} from {from}"
+            );
+        }
+    }
+}
+
+#[test]
+fn flows_leave_a_dead_router_or_a_dead_next_hop_in_time_and_return() {
+    for (dies_at, is_all_dead) in [2001, 2020, 2990].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut egress, is_outside) = with_shared_next_hops();
+        for ms in 0..dies_at + 1500 {
+            let is_dead = |it: &[u8]| ms >= dies_at && (is_all_dead || is_outside(it));
+            ping_at(&mut egress, at(ms * 1000), |via, it| via != hop(1) || !is_dead(it));
+        }
+        assert!(!uses(&mut egress, hop(1)), "{dies_at}, {is_all_dead}");
+        ping(&mut egress, 5..6, |_, _| true);
+        assert!(uses(&mut egress, hop(1)));
+    }
+}
+
+#[test]
+fn the_death_of_another_networks_router_moves_no_flow_even_for_a_moment() {
+    let (mut egress, is_outside) = with_shared_next_hops();
+    for ms in 0..5000 {
+        ping_at(&mut egress, at(ms * 1000), |via, it| ms < 1500 || via != hop(1) || is_outside(it));
+        assert!(uses(&mut egress, hop(1)), "at {ms}");
+    }
+}
+
+#[test]
+fn a_network_whose_routers_never_answer_still_leaves_a_dead_next_hop() {
+    let (mut egress, is_outside) = with_shared_next_hops();
+    ping(&mut egress, 0..2, |_, it| !is_outside(it));
+    assert!(uses(&mut egress, hop(1)));
+    ping(&mut egress, 2..4, |via, it| via != hop(1) && !is_outside(it));
+    assert!(!uses(&mut egress, hop(1)));
+}
+
+#[test]
+fn a_next_hop_that_has_died_during_a_cut_is_left_after_it() {
+    let mut egress = egress(&checked_route(), 1400);
+    for ms in 0..6600 {
+        ping_at(&mut egress, at(ms * 1000), |via, _| ms < 2000 || ms >= 5100 && via != hop(1));
+    }
+    assert!(!uses(&mut egress, hop(1)));
+}
+
+/// So many tenants, in VNIs 100 and up, each with a checked route by the first two next hops.
+fn tenants_with_checked_routes(count: u32) -> String {
+    let route = "{ prefix = '10.0.0.0/24', via = ['127.0.0.1:4789', '127.0.0.2:4789'], mac = '02:00:00:00:00:07', \
+                 health_check = true }";
+    (100..100 + count)
+        .map(|vni| format!("tenants.t{vni} = {{ vni = {vni}, routes = [{route}] }}\n"))
+        .collect()
+}
+
+fn vni_of(datagram: &[u8]) -> u32 {
+    edge::packets(datagram).next().unwrap().unwrap().0
+}
+
+/// The VNIs of those tenants that send nothing to the first next hop.
+fn tenants_that_avoid_the_first_next_hop(egress: &Egress, tenants: &Config) -> Vec<u32> {
+    let avoids = |named: &&std::sync::Arc<ferry_wire::tenant::Named>| {
+        let via = |slot| egress.next_hop(named.id.into(), SlotId(slot), [10, 0, 0, 1].into());
+        (0..4).all(|slot| via(slot) == Ok(hop(2)))
+    };
+    let mut vnis: Vec<_> = tenants.tenants.iter().filter(avoids).map(|named| named.tenant.vni).collect();
+    vnis.sort_unstable();
+    vnis
+}
+
+#[test]
+fn just_those_of_300_tenants_whose_routers_die_leave_their_next_hop_and_in_time() {
+    let tenants = config(&tenants_with_checked_routes(300));
+    for dead in [100..101, 399..400, 100..200, 100..400] {
+        let mut egress = Egress::new(&tenants, 1400);
+        ping(&mut egress, 0..3, |_, _| true);
+        for ms in 3000..4500 {
+            ping_at(&mut egress, at(ms * 1000), |via, it| via != hop(1) || !dead.contains(&vni_of(it)));
+        }
+        assert_eq!(tenants_that_avoid_the_first_next_hop(&egress, &tenants), Vec::from_iter(dead));
+    }
+}
+
+/// The limit is a token bucket, as in a hardware router.
+#[test]
+fn no_flow_leaves_a_next_hop_because_its_tenants_are_more_than_it_answers_pings() {
+    let tenants = config(&tenants_with_checked_routes(300));
+    let (mut egress, tokens) = (Egress::new(&tenants, 1400), std::cell::Cell::new(100_u32));
+    let take_token = || tokens.get().checked_sub(10).map(|left| tokens.set(left)).is_some();
+    for ms in 0..11_500 {
+        tokens.set((tokens.get() + 1).min(100));
+        ping_at(&mut egress, at(ms * 1000), |via, _| via != hop(1) || ms < 10_000 && take_token());
+        if ms % 50 == 0 && ms < 10_000 {
+            assert_eq!(tenants_that_avoid_the_first_next_hop(&egress, &tenants), [0; 0], "at {ms}");
+        }
+    }
+    assert_eq!(
+        tenants_that_avoid_the_first_next_hop(&egress, &tenants).len(),
+        300,
+        "all leave it once it has died"
+    );
 }

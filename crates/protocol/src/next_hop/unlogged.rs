@@ -218,7 +218,7 @@ impl Unlogged {
 
 /// The address and port that a translated packet comes from. An echo has its identifier for a port, and an ICMP error has the
 /// port of the packet that it is about.
-fn public_port(packet: &[u8]) -> Option<SocketAddrV4> {
+pub fn public_port(packet: &[u8]) -> Option<SocketAddrV4> {
     let (ip, _, payload) = ipv4::split(packet).ok()?;
     let port_at = |bytes: &[u8], at: usize| Some(u16::from_be_bytes(*bytes.get(at..)?.first_chunk()?));
     let identifier = |message| Some(icmp::split(message).ok()?.0.identifier.get());

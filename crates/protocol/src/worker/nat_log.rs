@@ -95,7 +95,7 @@ impl State {
     #[inline]
     pub(super) fn read_port_notes(&mut self) {
         if let Some(notes) = &self.cx.port_notes {
-            self.egress.unlogged.read_notes(notes);
+            self.egress.read_port_notes(notes);
         }
     }
 

@@ -62,11 +62,12 @@ impl Checker {
     pub fn note_answer(
         &mut self,
         now: Time,
-        BarrierPing { from, via, port, .. }: BarrierPing,
+        ping @ BarrierPing { from, via, port, .. }: BarrierPing,
         sent: Time,
         overrun: impl Fn(Duration) -> Duration,
     ) {
         if usize::from(port) != LIVENESS_PROBE_PORT
+            || ping.in_vni().is_some()
             || self.stragglers.called_at.insert((via, from), sent) != Some(sent)
         {
             return;

@@ -2,6 +2,8 @@
 //!
 //! A hold or a stall ends in a burst, which a link with any room works off, and which must not be lost. A link that is
 //! full must not keep a long queue. So nothing is dropped until the queue has been seen not to shrink, or is seconds long.
+//!
+//! Even then it keeps the tier's [own packets](Exit::is_urgent), which are few, and which nobody would send again.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -71,6 +73,7 @@ pub struct Queue {
 struct Queued {
     link_time: Time,
     flow: Option<u32>,
+    is_urgent: bool,
     bytes: Box<[u8]>,
     charges: Box<[Charge]>,
 }
@@ -116,12 +119,13 @@ impl Queue {
             (self.strikes, self.retry_at) = (0, now + RETRY_AFTER);
             offer(&mut fresh.clone().map(|((exit, bytes), _)| (exit.flow, bytes)))
         });
-        for (position, ((Exit { flow, .. }, bytes), charges)) in fresh.enumerate() {
+        for (position, ((Exit { flow, is_urgent, .. }, bytes), charges)) in fresh.enumerate() {
             self.total_bytes += bytes.len();
             if !untaken.as_ref().is_some_and(|it| it.settles(position, bytes, charges, machine)) {
                 self.datagrams.push_back(Queued {
                     link_time,
                     flow,
+                    is_urgent,
                     bytes: bytes.into(),
                     charges: charges.into(),
                 });
@@ -159,18 +163,27 @@ impl Queue {
         let is_full = link_time < self.full_until;
         let expired =
             self.datagrams.partition_point(|it| is_full && link_time - it.link_time >= FULL_TIMEOUT);
-        if expired > 0 {
-            let sent_bytes = self.total_bytes - self.bytes;
-            self.datagrams.range(..expired).for_each(|it| machine.handle_unsent(&it.charges, "full_link"));
-            let bytes: usize = self.datagrams.drain(..expired).map(|queued| queued.bytes.len()).sum();
-            (self.bytes, self.total_bytes) = (self.bytes - bytes, self.total_bytes - bytes);
-            // A barrier ping that is dropped still stands for what the kernel has from before it.
-            for (_, end) in self.barrier_pings.iter_mut().filter(|(_, end)| *end > sent_bytes) {
-                *end = end.saturating_sub(bytes).max(sent_bytes);
+        let (mut kept, mut dropped, mut start) = (Vec::new(), 0, self.total_bytes - self.bytes);
+        for queued in self.datagrams.drain(..expired) {
+            let bytes = queued.bytes.len();
+            if queued.is_urgent && link_time - queued.link_time < LONGEST_WAIT {
+                start += bytes;
+                kept.push(queued);
+                continue;
             }
+            machine.handle_unsent(&queued.charges, "full_link");
+            (self.bytes, self.total_bytes, dropped) =
+                (self.bytes - bytes, self.total_bytes - bytes, dropped + 1);
+            // A barrier ping that is dropped still stands for what is left from before it.
+            for (_, end) in self.barrier_pings.iter_mut().filter(|(_, end)| *end > start) {
+                *end -= bytes;
+            }
+        }
+        kept.into_iter().rev().for_each(|queued| self.datagrams.push_front(queued));
+        if dropped > 0 {
             self.take_for_full(link_time);
         }
-        expired
+        dropped
     }
 
     /// There is a barrier ping among the last datagrams.

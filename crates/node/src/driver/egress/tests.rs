@@ -181,6 +181,9 @@ struct Bench {
     /// The last packet to arrive from each port.
     last: BTreeMap<u8, u32>,
     last_delay: Duration,
+    /// Which packets are the tier's own, by their numbers, and how many of those have arrived.
+    is_urgent: fn(usize) -> bool,
+    urgent_arrived: usize,
 }
 
 fn path(port: u8) -> EgressPath {
@@ -193,7 +196,20 @@ impl Bench {
         let egress = Egress::new((0..SOURCE_PORTS).map(|_| Fake::new(&host)).collect(), Box::new(|| false));
         let out = Outbox { leased_until: Time::NEVER, ..Outbox::default() };
         let (told, given, arrived, last, last_delay) = Default::default();
-        Self { host, egress, out, told, link_packets: LINK_PACKETS, ports, given, arrived, last, last_delay }
+        Self {
+            host,
+            egress,
+            out,
+            told,
+            link_packets: LINK_PACKETS,
+            ports,
+            given,
+            arrived,
+            last,
+            last_delay,
+            is_urgent: |_| false,
+            urgent_arrived: 0,
+        }
     }
 
     fn give(&mut self, packets: usize) -> &mut Self {
@@ -201,10 +217,13 @@ impl Bench {
             let port = self.ports[number % self.ports.len()];
             self.out.charges.push(Charge::default());
             self.given.push((port, self.host.now.get()));
-            self.out.egress.push(Exit { path: path(port), flow: None, charges: 1 }, |bytes| {
-                bytes.extend((number as u32).to_be_bytes());
-                bytes.extend([0; PACKET_BYTES - 4]);
-            });
+            self.out.egress.push(
+                Exit { path: path(port), flow: None, charges: 1, is_urgent: (self.is_urgent)(number) },
+                |bytes| {
+                    bytes.extend((number as u32).to_be_bytes());
+                    bytes.extend([0; PACKET_BYTES - 4]);
+                },
+            );
         }
         self
     }
@@ -228,6 +247,7 @@ impl Bench {
             if number == NO_PACKET {
                 continue;
             }
+            self.urgent_arrived += usize::from((self.is_urgent)(number as usize));
             let (port, given_at) = self.given[number as usize];
             assert!(self.last.insert(port, number) < Some(number), "out of order");
             (self.arrived, self.last_delay) = (self.arrived + 1, self.host.now.get() - given_at);
@@ -559,13 +579,29 @@ fn a_full_link_bills_what_it_carries_and_counts_the_rest_as_dropped() {
 }
 
 #[test]
+fn a_full_link_drops_none_of_the_tiers_own_packets_and_still_keeps_its_queue_short() {
+    let mut bench = Bench { is_urgent: |number| number % 10 == 0, ..Bench::new(&[0]) };
+    assert!(bench.run(ms(4000), 200).last_delay < ms(25) && bench.egress.dropped > 0);
+    bench.run(ms(100), 0);
+    assert_eq!(bench.urgent_arrived, bench.given.len() / 10);
+}
+
+#[test]
+fn if_those_alone_are_too_many_it_keeps_none_for_over_five_seconds() {
+    let mut bench = Bench { is_urgent: |_| true, ..Bench::new(&[0]) };
+    bench.link_packets = 1;
+    assert!(bench.run(ms(8000), 4).last_delay < ms(5200) && bench.egress.dropped > 0);
+}
+
+#[test]
 fn a_datagram_that_the_kernel_will_not_send_is_not_billed() {
     let next_hop = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
     let (mut egress, mut told) = (Egress::bind([127, 0, 0, 1].into()).unwrap(), Told::default());
     let mut out = Outbox { leased_until: Time::NEVER, ..Outbox::default() };
     let path = EgressPath { via: next_hop.local_addr().unwrap(), port: 0 };
     for (bytes, charges) in [(100, 1), (70_000, 2), (100, 4)] {
-        out.egress.push(Exit { path, flow: None, charges }, |out| out.extend(vec![0; bytes]));
+        out.egress
+            .push(Exit { path, flow: None, charges, is_urgent: false }, |out| out.extend(vec![0; bytes]));
         out.charges.extend(vec![Charge::default(); charges.into()]);
     }
     // The first may have to wait for the link address.
