@@ -141,7 +141,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [keys-flag-ignored](bugs/keys-flag-ignored.md): without `--api`, a command ignored `--keys` and acted on the local tier
 - [kill-twice](bugs/kill-twice.md): a kill that was repeated with its key ended later connections
 - [lost-host](bugs/lost-host.md): a roll could not get past a host that never came back
-- [misleading-diagnoses](bugs/misleading-diagnoses.md) (**open**): some messages point at the wrong cause
+- [misleading-diagnoses](bugs/misleading-diagnoses.md): some messages point at the wrong cause
 - [nat-log-tail](bugs/nat-log-tail.md): a killed instance loses the NAT log's last lines
 - [port-zero-taken](bugs/port-zero-taken.md): an instance that listens on port 0 sometimes exits as it starts
 - [replayed-key](bugs/replayed-key.md): a request that comes again with its key is told that nothing was changed
@@ -217,7 +217,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [slow-link-fenced](bugs/slow-link-fenced.md): an instance whose link is slow loses all its flows
 - [slow-log-fence](bugs/slow-log-fence.md): a slow log gets a healthy instance fenced, or all of them
 - [stale-heir](bugs/stale-heir.md): an heir that wakes after it was replaced makes a late switch drop the next heir's packets
-- [starting-called-cut-off](bugs/starting-called-cut-off.md) (**open**): a starting instance is called cut off from its next hops
+- [starting-called-cut-off](bugs/starting-called-cut-off.md): a starting instance is called cut off from its next hops
 - [unexplained-refusals](bugs/unexplained-refusals.md) (**open**): live flows were refused under random faults, for no known reason
 - [unstored-fence](bugs/unstored-fence.md): a fence that the witnesses cannot store resets connections once their disks are mended
 
@@ -342,7 +342,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [dear-backend-stream](bugs/dear-backend-stream.md): a backend's stray datagram cost a digest for every VIP of the tier
 - [egress-drops](bugs/egress-drops.md): a worker drops the tier's own bursts on a link that has room for them
 - [full-link-blocks-drain](bugs/full-link-blocks-drain.md): traffic that fills a slow link keeps an instance from draining
-- [hop-flap](bugs/hop-flap.md) (**open**): a cut from the switches moves flows between healthy next hops
+- [hop-flap](bugs/hop-flap.md): a cut from the switches moves flows between healthy next hops
 - [late-agreement](bugs/late-agreement.md): a late next hop and a short wait for a core abort a move
 - [late-answer](bugs/late-answer.md) (**open**): a move delays the packets for a next hop that is slow to answer an echo by half a second
 - [link-flap](bugs/link-flap.md): a link that drops for half a second loses thousands of accepted packets
@@ -351,6 +351,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [moved-mtu](bugs/moved-mtu.md): a new instance does not know the MTU that the tier has found
 - [mtu-forgotten](bugs/mtu-forgotten.md): a short cut makes a worker forget a path's MTU
 - [mtu-spreads](bugs/mtu-spreads.md): one instance's stale MTU spread to the whole tier
+- [narrow-link](bugs/narrow-link.md): behind a narrow link, a scale lost tenants' large packets
 - [neighbour-churn](bugs/neighbour-churn.md): unrelated neighbour entries starve every path
 - [neighbours-closed-port](bugs/neighbours-closed-port.md): one tenant's closed port refused another tenant's clients
 - [neighbours-mtu](bugs/neighbours-mtu.md): one tenant's machine set the MTU for every tenant on its hypervisor
@@ -358,8 +359,9 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [new-next-hops](bugs/new-next-hops.md): thousands of new next hops stopped a worker's packets
 - [no-descriptors](bugs/no-descriptors.md): a worker that is out of descriptors drops accepted packets, and anybody can bring that about
 - [oversize-bundle](bugs/oversize-bundle.md): edge bundles exceed the path's MTU
+- [own-packets-dropped](bugs/own-packets-dropped.md): a full link dropped the tier's own errors and health checks
 - [release-before-sent](bugs/release-before-sent.md): a source releases while its last packets are still on its own host
-- [shared-check](bugs/shared-check.md) (**open**): one tenant's router decides a next hop's health for all
+- [shared-check](bugs/shared-check.md): one tenant's router decides a next hop's health for all
 - [shared-socket-arp](bugs/shared-socket-arp.md): paths that share a socket do not wait for ARP
 - [slow-to-drop](bugs/slow-to-drop.md) (**open**): a link that has just become full queues for a second before it drops
 - [spoilt-health-check](bugs/spoilt-health-check.md): one route spoils the health check of another
@@ -370,6 +372,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [uncounted-release](bugs/uncounted-release.md): the log may call a move confirmed that was not
 - [unheard-leave](bugs/unheard-leave.md): a source leaves before its destination has heard that a wait is over
 - [unrouted-answer](bugs/unrouted-answer.md): a move from a worker that the switches do not know delays packets by half a second
+- [who-held-packet](bugs/who-held-packet.md): `ferry who` named another tenant for a packet that a move had held
 
 ## Overload and floods
 
