@@ -1,21 +1,23 @@
 +++
-status = "open"
-severity = "low"
-harm = "wrong answer"
-summary = "If every switch and a slot's owner restart just after `ferry forget`, nobody allows for a router that still uses the forgotten switch."
-breaks = ["B6", "D52"]
-when = "A dead switch is forgotten. Within the router's hold time every other switch restarts, or the log is replaced, and a worker that started after that inherits slots. The router still sends to the dead switch."
-effect = "A UDP flow that loses all its packets there for a timeout gets another port or backend with no error."
-remedy = "Forget a switch only once the router has left it."
+status = "mended"
 +++
 
-# forgotten-by-all: only running nodes remember that a switch was forgotten
+# forgotten-by-all: only running nodes remembered that a switch had gone
 
-This is what is left of [forget-ends-quarantine](forget-ends-quarantine.md). The simulator's checker found it in seeds 2936, 1900000482 and 1000000000000000, and now leaves such packets out. It has not been seen on real processes.
+## How it showed
+The simulator's checker found it in seeds 2936, 1900000482 and 1000000000000000: every switch and a slot's owner had restarted just after `ferry forget`, or the log had been replaced.
 
-An independent check found those two excuses wider than this bug. `follows_lost_log` turns off the check of unseen packets for the rest of a run whose log was replaced, and `is_remembered` does not ask whether the worker restarted. They should go with the fix.
+An independent test then showed a plainer case on real processes. A switch stopped with a drain timeout of 1 s, the only instance restarted, and 200 of 200 DNS sockets got other ports with no error.
 
-The table does not keep a forgotten switch, so a new worker hears of it from the switches that saw it go. The fix is for the table to keep it until the leader logs that the hold time has passed.
+## Cause
+The table did not keep a switch that had gone. A new worker heard of it from the other switches, and only if it had been forgotten while silent.
+
+## Fix
+When any switch leaves the table, the table says so until the leader logs that the router's hold time has passed. A worker that has not seen the switch go counts that time as a loss.
+A restored tier says the same as it deals out its slots, if a switch of the lost tier has not joined it or it has fewer than it expects. The switches no longer tell of it, and the checker has lost its two excuses.
+
+## Cost
+One more record for each switch that leaves. An instance that starts within 33 s of that keeps idle flows, and refuses after a failover, until then and for a timeout more. That is so after an orderly stop too.
 
 ## Tests
-- Expected to fail: `a_forgotten_switch_is_allowed_for_though_every_other_node_has_restarted_since` in `crates/sim/tests/races/lost_packets.rs`
+- `a_forgotten_switch_is_allowed_for_though_every_other_node_has_restarted_since` in `crates/sim/tests/races/lost_packets.rs`, and the one after it

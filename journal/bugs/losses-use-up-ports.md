@@ -1,21 +1,22 @@
 +++
-status = "open"
-severity = "medium"
-harm = "refusal"
-summary = "While the tier keeps losing packets, steady UDP to one server can use up its ports, and is then refused for minutes."
-breaks = ["D5"]
-when = "Some packet is shed or dropped in every UDP timeout, for many minutes, and new UDP flows to one server need about half of the ports that they may have. At a fifth nothing is refused."
-effect = "Every new flow to that server is refused for about four timeouts, which is over eight minutes by default, again and again."
-remedy = "End the overload, or add public addresses."
+status = "mended"
 +++
 
-# losses-use-up-ports: flows that are kept for losses give way too late
+# losses-use-up-ports: under endless short losses, ports were barred twice over, and all at once
 
-It is a cost of the fix of [outage-remap](outage-remap.md). An independent test found it on real processes.
+## How it showed
+An independent test had one switch's socket overflow for an instant in every timeout. Steady UDP to one server, which needed half of its ports, was refused altogether for four timeouts, again and again.
 
-Idle flows pile up until no port is free, and then all give way at once. Each port is then guarded for a stream as if the last loss had been its packet, and the losses prolong that guard once more.
+## Cause
+It was a cost of the fix of [outage-remap](outage-remap.md). Idle flows piled up until no port was free, and then all gave way at once. Each port was guarded for a stream as if the last loss had been its packet, and the losses prolonged that guard once more.
 
-They should give way oldest first, well before the ports run out, and a guard should be prolonged only once. That has not been built.
+## Fix
+A flow that gives way leaves the note of its stream as it was, dated by its last packet. Losses prolong that note once. So the oldest kept flows have ports that are free the moment they give way.
+Flows give way a quarter of the span of their ages at a time, oldest first, until the new flow fits.
+
+## Cost
+While the losses go on, a port serves the same server again after four timeouts and the router's hold time, where it takes two timeouts without them. Less would let a stream that had lost its packets [reach the next client](endless-loss.md).
+So one address then carries 75 new flows a second to one server, and not 160. The test that was expected to fail asked for no such wait at all, and has been replaced.
 
 ## Tests
-- Expected to fail: `a_port_serves_the_same_server_again_as_soon_under_a_flood_as_without` in `crates/flows/tests/slot/losses.rs`
+- `a_flood_prolongs_the_guard_of_a_stream_only_once` in `crates/flows/tests/slot/losses.rs`, and the two after it

@@ -1,21 +1,26 @@
 +++
-status = "open"
-severity = "low"
-harm = "wrong answer"
-summary = "After a failover and a second event, such as a loss and a move, a paused UDP stream is guarded for one timeout and not two."
-breaks = ["D12"]
-when = "An instance dies, and the tier loses packets for longer than the quarantine. One to two timeouts later the slot moves to a worker that did not see that loss. Or the timeout was lowered just before the death, a forger has used up the slot's notes, or the tier was restored."
-effect = "A server's stream that pauses for between one and two timeouts can reach another client, or pass in another VIP's name."
-remedy = "Leave two UDP timeouts between a failover and a scale."
+status = "mended"
 +++
 
-# short-guards: what is left of a successor's shorter guard
+# short-guards: after a failover and a second event, a paused stream was guarded for one timeout and not two
 
 ## How it showed
-By reading, in an independent check of the fix of [guard-after-loss](guard-after-loss.md). It has not been seen on real processes. [The decision](../decisions/paused-streams.md) lists each gap.
+By reading, in an independent check of the fix of [guard-after-loss](guard-after-loss.md). Tests of the slots alone then showed each case.
 
-## Cause
-A move passes a loss on for one longest timeout (`crates/protocol/src/age/continuity.rs`), and the guard of streams needs it for two. In the other gaps a note of a stream lasts for one timeout.
+## Cause and fix
+
+| the second event | cause | fix |
+| --- | --- | --- |
+| A loss, and then a move | The offer passed a loss on for one timeout. | In format 10 it lists each loss, for as long as the source remembers it. |
+| A loss, after a stream has outlasted the successor's own guard. Or a lookup on its port. | Only unheard streams, and only towards other UDP, had two timeouts after a loss. | Every guard of a stream is judged by one reading, `Slot::streams_due_ns`. |
+| A forger has used up the notes. | A stream without a note of its own counted as an orphan for one timeout. | It counts for two. |
+| The timeout was lowered. | It counted as fallen once its flows had ended. | It falls once their streams' guards fit into twice the new one. |
+
+[The case of a restore](restored-guard.md) is still open. While format 9 is active a move still passes a loss on for one timeout. A flow that has timed out by then has the second in its note, and 2c715550 has no such guard at all.
+
+## Cost
+A lowered `timeouts.udp` shortens quarantines up to one old timeout later. Each UDP flow that ends looks up one more digest. Beside a forger, clients are refused once for a timeout longer.
 
 ## Tests
-None has been written.
+- `a_move_passes_each_loss_on_as_it_is_for_as_long_as_its_source_remembers_it` in `crates/protocol/src/age/continuity.rs`
+- `so_it_does_for_streams_that_have_outlasted_that_guard` in `crates/flows/tests/slot/listeners.rs`, and those after it

@@ -26,6 +26,9 @@ Only the last was built. The others were ruled out by the cases given here.
 - A forgotten switch was first a long loss, as a listed one is. Five races then had 35 to 55 new flows refused where none was before. Only a quarantine needs that wait, since it has nobody to tell. So flows give way, and the bound on a quarantine includes the router's hold time.
 - In format 9 a silence was first measured between the times of a worker's requests. A switch that wakes answers all the requests in its socket, so there was no gap. It is measured to the answer.
 - A switch that withdrew its request to join had never been heard, and so counted as a loss for 33 s. The table's change now says whether a switch left in good order.
+- A cut that drops nothing was first no loss. But a switch whose host [was unplugged](../bugs/unplugged-switch.md) looks just the same. The switch could vouch that it heard other workers meanwhile, but those may be on its own host or rack.
+- Any packet was first taken for proof that the router was back. [It is not](../bugs/slow-take-up.md), and a packet of a flow would speak for only one router of several.
+- A flow that gave way first had its stream guarded from the last loss, which [counted the losses twice](../bugs/losses-use-up-ports.md). To hold every guard for two timeouts after a loss would have been simpler than today's rule, but one switch's death would then have halved the ports towards a busy server, where it now takes a third.
 
 ## The simulator
 Its checker counted only accepted packets towards a flow's life, so it could not see any of this. It now counts every packet that a host sent through a router which kept to its hold time.

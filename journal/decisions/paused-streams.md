@@ -23,9 +23,6 @@ Lookups are most of a slot's new UDP, and an eighth carries [few of them](../bug
 - That every orphan's port could be noted in the quarantine. One forged host would then fill as many notes as the slot has ports. Each port had one flow, so only its first sender is noted, and a second prolongs the slot's wait.
 - That the longer notes would disturb nothing else. A slot began to watch a forwarded port's senders only when no note outlasted a timeout, which now never happens beside a stream. The watch now lasts as long as the notes do.
 
-## What stands in the way
+## What was left at first
 
-- Once a forger has used up a slot's notes, a further orphan is guarded for only one timeout after its last packet.
-- A timeout that is lowered counts as fallen once its flows have ended. After a death in the next timeout, their streams are guarded for twice the new one.
-- A restored tier does not know which VIPs a backend had left. Once its two timeouts are over, it keeps such a backend's stream from its client's other flows for only one timeout after each packet.
-- After a loss, only new flows other than lookups get the second timeout. An orphan that outlasts the slot's own guard gets one. A move may pass a loss on for only one timeout.
+A forger, a lowered timeout, a restore and a loss each cut some guards to one timeout. [Those gaps](../bugs/short-guards.md) are closed, but for [the restore](../bugs/restored-guard.md).

@@ -12,9 +12,15 @@
 //! packets may have gone, is always waited out. For any other, a flow gives way to new ones, and its ends are told. A quarantine
 //! or the note of a stream has nobody to tell, and waits for up to the router's hold time and two more timeouts.
 
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferry_wire::Time;
+use ferry_wire::message::{LossKind, PastLoss};
+
+use crate::record::Flow;
 
 /// Beyond this many, the two oldest count as one.
 const MOST_SPANS: usize = 8;
@@ -84,13 +90,17 @@ pub struct Losses {
     pub all: Spans,
     /// Those that each lasted for some flow's whole timeout.
     pub long: Spans,
+    /// Drops and delays of the packets for any worker. They concern only flows to or from the tier's `own_addresses`, whose
+    /// packets pass another worker first.
+    elsewhere: Spans,
+    pub own_addresses: Arc<BTreeSet<IpAddr>>,
     pub router_leaves_within: Duration,
 }
 
 impl Losses {
     #[inline]
     pub fn is_empty(&self) -> bool {
-        self.all.0.is_empty()
+        self.all.0.is_empty() && self.elsewhere.0.is_empty()
     }
 
     pub fn note(&mut self, loss: Loss, shortest_timeout: Duration) {
@@ -103,6 +113,55 @@ impl Losses {
     /// For one that counts as short however long it is: a run of short ones, or a switch that an operator has ended.
     pub fn note_short(&mut self, loss: Loss, shortest_timeout: Duration) {
         self.all.add(loss.shifted(), shortest_timeout);
+    }
+
+    pub fn note_elsewhere(&mut self, loss: Loss, shortest_timeout: Duration) {
+        self.elsewhere.add(loss.shifted(), shortest_timeout);
+    }
+
+    /// Whether this flow passes another worker too, and may have lost packets on the way to that one.
+    pub(crate) fn may_lose_elsewhere(&self, flow: &Flow) -> bool {
+        let far_end = if flow.kind.is_nat() { flow.server() } else { flow.client() };
+        !self.elsewhere.0.is_empty() && self.own_addresses.contains(&IpAddr::V4(*far_end.ip()))
+    }
+
+    /// The losses of such a flow.
+    pub(crate) fn with_those_elsewhere(&self) -> Self {
+        let mut losses = self.clone();
+        self.elsewhere.0.iter().for_each(|&loss| losses.all.add(loss, Duration::ZERO));
+        losses
+    }
+
+    /// For the destination of a move.
+    pub fn export(&self, now: Time) -> Vec<PastLoss> {
+        let kinds = [
+            (&self.all, LossKind::Any),
+            (&self.long, LossKind::Long),
+            (&self.elsewhere, LossKind::Elsewhere),
+        ];
+        let each = kinds.into_iter().flat_map(|(spans, kind)| {
+            spans.0.iter().map(move |it| PastLoss {
+                began_ago: now + SHIFT - it.began,
+                length: it.length(),
+                kind,
+            })
+        });
+        each.collect()
+    }
+
+    pub fn import(&mut self, now: Time, losses: &[PastLoss]) {
+        let since_zero = now + SHIFT - Time::ZERO;
+        for &PastLoss { began_ago, length, kind } in losses {
+            let [began, ended] = [Duration::ZERO, length].map(|it| {
+                Time::ZERO + since_zero.saturating_add(it).saturating_sub(began_ago).min(since_zero + SHIFT)
+            });
+            let spans = match kind {
+                LossKind::Any => &mut self.all,
+                LossKind::Long => &mut self.long,
+                LossKind::Elsewhere => &mut self.elsewhere,
+            };
+            spans.add(Loss { began, ended }, Duration::ZERO);
+        }
     }
 
     /// Takes another worker's [hold](Spans::hold) for this `timeout`.
@@ -124,15 +183,20 @@ impl Losses {
     /// Forgets those that can no longer matter, now that the watermark has `lag`. The flows that a loss has kept end after
     /// one timeout, and need it then for the guards of their streams.
     pub fn forget(&mut self, now: Time, lag: Duration, longest_timeout: Duration) {
-        let lag = self.lag_of_idle(now, lag, longest_timeout).saturating_add(longest_timeout * 2);
-        for spans in [&mut self.all, &mut self.long] {
+        let needed_for = |losses: &Self| {
+            let a_timeout_more =
+                |lag| losses.lag_of_idle(now, lag, longest_timeout).saturating_add(longest_timeout);
+            a_timeout_more(a_timeout_more(lag))
+        };
+        let (own, any) = (needed_for(self), needed_for(&self.with_those_elsewhere()));
+        for (spans, lag) in [(&mut self.all, own), (&mut self.long, own), (&mut self.elsewhere, any)] {
             spans.0.retain(|it| now + SHIFT - it.ended < lag);
         }
     }
 
     /// For a tier that has had no flow until now.
     pub fn forget_the_past(&mut self, now: Time) {
-        [&mut self.all, &mut self.long]
+        [&mut self.all, &mut self.long, &mut self.elsewhere]
             .into_iter()
             .for_each(|spans| spans.0.retain(|it| it.ended > now + SHIFT));
     }
@@ -156,6 +220,20 @@ impl Losses {
     pub(crate) fn lag_of_notes(&self, now: Time, lag: Duration, timeout: Duration) -> Duration {
         let most = self.lag_of_giving_way(now, lag, timeout).saturating_add(self.most_for_short(timeout));
         self.lag_of_idle(now, lag, timeout).min(most)
+    }
+
+    /// The same for the guard of a stream, whose note has the `lag` of [`Self::lag_of_notes`]. It lasts for a timeout after its
+    /// flow would have ended, so it is over only if that flow was known to be idle a timeout earlier.
+    pub(crate) fn lag_of_streams(
+        &self,
+        now: Time,
+        [lag, usual_lag]: [Duration; 2],
+        timeout: Duration,
+    ) -> Duration {
+        let earlier = lag.saturating_add(timeout);
+        let most = usual_lag + timeout + self.most_for_short(timeout);
+        let of_short = self.lag_of_idle(now, earlier, timeout).min(most);
+        self.lag_of_giving_way(now, earlier, timeout).max(of_short) - timeout
     }
 
     /// The most that short losses add to a quarantine, or to the guard of a stream. A switch that has gone needs less.

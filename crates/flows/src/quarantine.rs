@@ -174,6 +174,12 @@ impl Quarantine {
         })
     }
 
+    /// Whether a dead owner's stream may resume as late as `at_ns`, by a longer timeout than these.
+    pub fn guards_for_longer(&self, idle: &IdleTimeouts, at_ns: u64) -> bool {
+        self.timeouts[Class::Udp as usize] > idle[Class::Udp as usize]
+            && self.expects_streams(Class::Udp, at_ns)
+    }
+
     /// The longest timeout that a flow may have had, whether the dead owner's or a new one.
     pub fn timeout_ns(&self, class: Class, policy: &Policy) -> u64 {
         self.timeouts[class as usize].max(policy.waits.idle[class as usize]).as_ns()

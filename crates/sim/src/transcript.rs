@@ -92,6 +92,7 @@ impl Transcript {
             Record::Confirmed { .. } => step(format_args!("confirmed")),
             Record::Compared { .. } => step(format_args!("compared")),
             Record::Stopped { switch } => step(format_args!("stopped switch {switch}")),
+            Record::RouterLeft(_) => step(format_args!("the router has left")),
             Record::Aged(lineage) => step(format_args!("aged {lineage}")),
             Record::SendersHeld(pairs) => step(format_args!("held only for {pairs:?}")),
             Record::PortsReleased(ports) => step(format_args!("released {ports:?}")),

@@ -225,6 +225,8 @@ pub enum Record {
     FencedNews(crate::fenced::FencedNews),
     /// Their owners have found them [clean](crate::port_orders). Since format 9.
     SlotsClean(Vec<SlotId>),
+    /// The router's hold time has passed since [`RoutingTable::unlisted_route`] was set to this. Since format 10.
+    RouterLeft(Version),
     /// The operator has confirmed the configuration of a tier that takes over from a lost log. Since format 9.
     Confirmed {
         /// The version of each survivor's configuration that the leader knew, by its history.

@@ -10,7 +10,7 @@ from rig.verdicts import SLEEPS, case, expect, require
 QUIET_VIP = ("198.51.100.2", 80)
 
 
-@case("refusals:beside-a-flood", "B16 D49", 25, "shared-refusal-notes", fails="are admitted when they try again")
+@case("refusals:beside-a-flood", "B16 D49", 25, "shared-refusal-notes")
 def beside_a_flood() -> None:
     """A successor refuses 60,000 clients of one VIP once each. Another VIP's clients then try three times."""
     vips = ONE_VIP + vip("{}:{}".format(*QUIET_VIP), "172.16.0.9:8080")

@@ -72,8 +72,8 @@ impl Slot {
     }
 
     fn has_noted(&self, digests: &[u64], now_ns: u64, cx: &Context) -> bool {
-        let settled_ns = self.settled_ns(Class::Udp, now_ns, cx);
-        digests.iter().all(|&digest| self.ports.streams.contains(digest, settled_ns))
+        let unguarded_ns = self.unguarded_ns(Class::Udp, now_ns, cx);
+        digests.iter().all(|&digest| self.ports.streams.contains(digest, unguarded_ns))
     }
 
     fn has_noted_stream(&self, pair: Pair, now_ns: u64, cx: &Context) -> bool {
@@ -106,13 +106,13 @@ impl Slot {
             return;
         }
         let until = Deadline::after(now_ns, self.quarantine.timeout_ns(Class::Udp, policy));
-        let settled_ns = self.settled_ns(Class::Udp, now_ns, cx);
+        let unguarded_ns = self.unguarded_ns(Class::Udp, now_ns, cx);
         let mut vips = policy.udp_backends.vips_of(service_port(pair.network, pair.backend));
         let first: [_; VIPS_TRIED] = std::array::from_fn(|_| vips.next());
         let further = vips.take_while(|_| cx.stream_searches.take(cx.now, FURTHER_VIPS_PER_S));
         let owners = first.into_iter().flatten().chain(further).map(|vip| pair.of_vip(vip));
         for digest in owners.chain(pair.digests(SHARED)) {
-            if self.ports.streams.contains(digest, settled_ns) {
+            if self.ports.streams.contains(digest, unguarded_ns) {
                 self.ports.streams.insert(digest, until);
             }
         }
@@ -137,14 +137,14 @@ impl Slot {
             return false;
         }
         let [client, vip] = [flow.client_at_backend(), flow.server()].map(|end| self.aliases().real(end));
-        let (policy, settled_ns) = (&cx.policy, self.settled_ns(Class::Udp, now_ns, cx));
+        let (policy, unguarded_ns) = (&cx.policy, self.unguarded_ns(Class::Udp, now_ns, cx));
         let pair = Pair { client, backend, network: flow.inside(), policy };
         let is_noted = |digests: &[u64]| self.has_noted(digests, now_ns, cx);
         // A flow that is due may not have been removed yet.
         let is_unnoted = |old: &Record| {
             let queries = old.tcp.queries();
             (old.flow != *flow || queries.is_on_reused_port())
-                && may_send_until(old, self.aliases(), policy).is_some_and(|it| !it.has_passed(settled_ns))
+                && may_send_until(old, self.aliases(), policy).is_some_and(|it| !it.has_passed(unguarded_ns))
                 && query_id.zip(queries.all_ids()).is_none_or(|(id, ids)| ids.contains(&id))
         };
         let may_be_confused = self.has_noted_stream(pair, now_ns, cx)

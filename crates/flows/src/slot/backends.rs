@@ -183,8 +183,10 @@ impl Slot {
     }
 
     fn has_orphan(&self, flow: &Flow, backend: SocketAddr, now_ns: u64, cx: &Context) -> bool {
-        let settled_ns = self.settled_ns(flow.client_key().class(), now_ns, cx);
-        self.ports.has_stream(self.aliases().real(flow.client_at_backend()), backend, settled_ns, &cx.policy)
+        let unguarded_ns =
+            self.unguarded_ns(self.quarantine.class_of(&flow.client_key(), false, &cx.policy), now_ns, cx);
+        let client = self.aliases().real(flow.client_at_backend());
+        self.ports.has_stream(client, (flow.inside(), backend), unguarded_ns, &cx.policy)
     }
 
     /// Finds a port that the backend does not yet see from this client. The backend's answers are steered by that port, so

@@ -119,17 +119,21 @@ impl Slot {
     pub fn report_clean(&self, cx: &Context) -> Option<u8> {
         let (policy, search) = (&cx.policy, self.clean_search?);
         let heard_ns = self.answered_ns.max(self.all_notes_due_ns(self.clock.read_ns(cx.now), cx.lag, cx));
+        let unguarded_ns = self.streams_due_ns(heard_ns, self.clock.read_ns(cx.now), cx);
         let is_clean = (search.ports, search.next) == (policy.pool.ports_of(self.id), None)
             && Class::CONNECTIONLESS.into_iter().all(|class| self.knows_orphans(class, heard_ns))
-            && !self.quarantine.expects_udp(self.streams_due_ns(heard_ns, self.clock.read_ns(cx.now), cx))
+            && !self.quarantine.expects_udp(unguarded_ns)
             && !self.quarantine.holds_down_successors_port(heard_ns)
-            && !self.ports.streams.contains(unclean(policy), heard_ns);
+            && !self.ports.streams.contains(unclean(policy), unguarded_ns);
         (is_clean && policy.earlier_owners.awaits_report(self.id, self.deaths)).then_some(self.deaths)
     }
 }
 
 /// For a flow that has ended, whose server may still send.
 pub(super) fn note_end(ports: &mut Ports, slot: SlotId, deaths: u8, record: &Record, cx: &Context) {
+    if let Some(until) = record.may_stream_until(&cx.policy.waits) {
+        ports.expect_some_stream(until, &cx.policy);
+    }
     if is_unclean(&record.flow, &ports.aliases, slot, deaths, &cx.policy) {
         let waits = &cx.policy.waits;
         for until in

@@ -29,9 +29,7 @@ impl Slot {
         self.report_draining_ports(cx);
         self.seek_unclean_flows(&cx.policy);
         self.note_watermark(cx.lag, cx);
-        self.ports
-            .streams
-            .sweep(self.all_notes_due_ns(now_ns, cx.lag, cx).max(self.given_up.of_all_classes_ns()));
+        self.sweep_notes(now_ns, cx);
         let ending = self.ending();
         self.table.expire(cx.due(now_ns), cx.may_be_live(now_ns), budget, |record| {
             // Its draining backend has left its client waiting.

@@ -30,7 +30,9 @@ use crate::{Cause, Context, Discard};
 
 /// A search for idle flows may read the whole table, so a run of refusals starts no more than one in this time.
 const SEARCH_GAP_NS: u64 = 100_000_000;
-/// For so long after one, the shares that guard against kept flows do not apply.
+/// The flows that are kept for losses give way in so many groups, by their age.
+const AGE_GROUPS: u64 = 4;
+/// For so long after a search, the shares that guard against kept flows do not apply.
 const SEARCH_LASTS_NS: u64 = 1_000_000_000;
 
 impl Slot {
@@ -90,9 +92,34 @@ impl Slot {
         (self.table.get(place).tcp.opened_ns() <= latest_opening_ns).then_some(()).ok_or(Discard::Late)
     }
 
-    /// Ends what is kept only for switches that the router left over a timeout ago, or for short losses. Returns whether a new flow may now fit.
+    /// Has the kept flows give way, oldest first, until `fits` says that a new one has found its place.
     #[cold]
-    pub(super) fn give_up(&mut self, now_ns: u64, cx: &mut Context) -> bool {
+    pub(super) fn give_way(
+        &mut self,
+        now_ns: u64,
+        cx: &mut Context,
+        mut fits: impl FnMut(&mut Self, &mut Context) -> bool,
+    ) {
+        // This is rounded so that flows which must stay cannot make every refusal start a search.
+        let latest_ns = cx.watermark_ns(now_ns) / SEARCH_GAP_NS * SEARCH_GAP_NS;
+        let span_ns = latest_ns.saturating_sub(self.table.earliest_deadline_ns());
+        let is_by_age = cx.silent_switches.is_none() && !cx.losses.is_empty() && span_ns > 0;
+        let older = (1..AGE_GROUPS).rev().map(|it| latest_ns - span_ns / AGE_GROUPS * it);
+        for due_by_ns in older.filter(|_| is_by_age).chain([u64::MAX]) {
+            if self.give_up_those_due_by(due_by_ns, now_ns, cx) && fits(self, cx) {
+                return;
+            }
+        }
+    }
+
+    /// Ends what is kept only for switches that the router left over a timeout ago, or for short losses.
+    #[cold]
+    pub(super) fn give_up(&mut self, now_ns: u64, cx: &mut Context) {
+        self.give_up_those_due_by(u64::MAX, now_ns, cx);
+    }
+
+    /// Returns whether a new flow may now fit.
+    fn give_up_those_due_by(&mut self, due_by_ns: u64, now_ns: u64, cx: &mut Context) -> bool {
         let Some(silent) = cx.reason_to_keep() else { return false };
         let (moment_ns, left_ns) =
             (before(now_ns, silent.lag_of_others), before(now_ns, silent.unrouted_for));
@@ -106,8 +133,11 @@ impl Slot {
             }
         }
         let searches = now_ns >= self.given_up.searched_ns + SEARCH_GAP_NS;
-        if searches {
+        let searches_all = searches && due_by_ns >= moment_ns;
+        if searches_all {
             self.given_up.searched_ns = now_ns;
+        }
+        if searches {
             let (waits, ending) = (cx.policy.waits, self.ending());
             let lifetime_ns = |record: &Record| awaited_ns(record, &waits);
             let (must_stay, may_be_live) =
@@ -116,7 +146,7 @@ impl Slot {
             let is_idle = |record: &Record| silent.have_outlasted(lifetime_ns(record)) && !must_stay(record);
             let can_tell = Cell::new(cx.room_to_announce() > 0);
             let may_end = |record: &Record| can_tell.get() && is_idle(record);
-            self.table.expire_those(moment_ns, may_end, |mut record| {
+            self.table.expire_those(moment_ns.min(due_by_ns), may_end, |mut record| {
                 let may_be_live = is_silent || may_be_live(&record);
                 // Its port is held down as if the last packet that a silent switch can have had been this flow's.
                 let renewed = Deadline::after(left_ns, lifetime_ns(&record));
@@ -132,7 +162,7 @@ impl Slot {
         if has_ended_some && cx.silent_switches.is_some() {
             self.given_up.at_ns = self.given_up.at_ns.max(moment_ns);
         }
-        has_ended_some || searches
+        has_ended_some || searches_all
     }
 }
 

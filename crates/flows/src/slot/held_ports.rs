@@ -16,22 +16,22 @@ use crate::timeouts::Class;
 impl Slot {
     /// Whether a VIP may take this port's UDP, because none can come any more for a flow of this owner's or of a dead one's.
     pub fn can_release(&self, port: SocketAddrV4, cx: &Context) -> bool {
-        let settled_ns = self.settled_ns(Class::Udp, self.clock.read_ns(cx.now), cx);
+        let unguarded_ns = self.unguarded_ns(Class::Udp, self.clock.read_ns(cx.now), cx);
         !self.has_udp_flow(port)
-            && !self.ports.expects_udp(port, settled_ns, &cx.policy)
-            && !self.quarantine.expects_udp(settled_ns)
+            && !self.ports.expects_udp(port, unguarded_ns, &cx.policy)
+            && !self.quarantine.expects_udp(unguarded_ns)
     }
 
     /// All the senders that keep a port from being released, once they are known. The first call begins a watch.
     pub fn held_for(&self, port: SocketAddrV4, cx: &mut Context) -> Option<Vec<SocketAddrV4>> {
         let (now_ns, taken_at) = (self.clock.read_ns(cx.now), self.clock.set_at());
-        let settled_ns = self.settled_ns(Class::Udp, now_ns, cx);
+        let unguarded_ns = self.unguarded_ns(Class::Udp, now_ns, cx);
         let Context { policy, old_senders: OldSenders(watches), .. } = cx;
         if !policy.pool.is_held_for_all(port) || self.has_udp_flow(port) {
             return None;
         }
         if let Some(watch) = watches.get(&port).filter(|it| it.taken_at == taken_at) {
-            if !watch.until.has_passed(settled_ns) || self.quarantine.expects_udp(settled_ns) {
+            if !watch.until.has_passed(unguarded_ns) || self.quarantine.expects_udp(unguarded_ns) {
                 return None;
             }
             if (1..=MOST_SENDERS).contains(&watch.senders.len()) {

@@ -49,29 +49,45 @@ impl Context {
         self.is_held(Losses::lag_of_idle, now_ns, self.lag)
     }
 
-    /// The same for the flows that do not give way to new ones, once the watermark has this `lag`.
+    /// Whether a flow that is past its deadline may have had a packet in time, which was lost.
+    pub(super) fn may_have_lost_renewal(&self, record: &Record, now_ns: u64) -> bool {
+        self.is_held(Losses::lag_of_idle, now_ns, self.lag.min(self.usual_lag))(record)
+    }
+
+    /// The same as [`Self::may_be_live`] for the flows that do not give way to new ones, once the watermark has this `lag`.
     pub(super) fn must_stay(&self, now_ns: u64, lag: Duration) -> impl Fn(&Record) -> bool + use<> {
         self.is_held(Losses::lag_of_giving_way, now_ns, lag)
     }
 
     fn is_held(&self, lag_of: LagOf, now_ns: u64, lag: Duration) -> impl Fn(&Record) -> bool + use<> {
         let (losses, now, waits) = (self.losses.clone(), self.now, self.policy.waits);
+        let of_hairpins = losses.with_those_elsewhere();
         move |record| {
             !losses.is_empty()
                 && sends_within(record, &waits).is_some_and(|timeout| {
-                    !record.deadline.has_passed(before(now_ns, lag_of(&losses, now, lag, timeout)))
+                    let losses = if losses.may_lose_elsewhere(&record.flow) { &of_hairpins } else { &losses };
+                    !record.deadline.has_passed(before(now_ns, lag_of(losses, now, lag, timeout)))
                 })
         }
     }
 
-    /// A flow that is ending, as if a loss had been its server's latest packet. Its stream is guarded from then on.
+    /// A flow that has timed out at last, as if a loss had been its server's latest packet. The note of its stream then needs no
+    /// word of that loss, which a move in format 9 no longer gives. One that ends sooner is left as it is, since the losses that
+    /// would have kept it [prolong that note](Slot::streams_due_ns), and must not count twice.
     pub(super) fn as_last_renewed(&self, record: &Record, now_ns: u64) -> Record {
         let (waits, mut record) = (&self.policy.waits, *record);
-        if !self.losses.is_empty() && record.may_stream_until(waits).is_some() {
+        if self.losses.is_empty() || record.may_stream_until(waits).is_none() {
+            return record;
+        }
+        let of_hairpin =
+            self.losses.may_lose_elsewhere(&record.flow).then(|| self.losses.with_those_elsewhere());
+        if let Some(losses) =
+            of_hairpin.as_ref().or_else(|| self.has_ended(&record, now_ns).then_some(&self.losses))
+        {
             let lifetime_ns = record.lifetime_ns(Protocol::Udp, waits);
             let age_ns = now_ns.saturating_sub(record.deadline.as_ns().saturating_sub(lifetime_ns));
             let [age, lifetime] = [age_ns, lifetime_ns].map(Duration::from_nanos);
-            let renewed_ns = before(now_ns, self.losses.age_of_last_packet(self.now, age, lifetime));
+            let renewed_ns = before(now_ns, losses.age_of_last_packet(self.now, age, lifetime));
             let deadline = Deadline::after(renewed_ns, lifetime_ns);
             record.deadline = std::cmp::max_by_key(record.deadline, deadline, |it| it.as_ns());
         }
@@ -89,14 +105,33 @@ impl Slot {
         before(now_ns, cx.losses.lag_of_notes(cx.now, lag, timeout))
     }
 
-    /// The reading by which a dead owner's unheard streams are judged, in place of `at_ns`. A lost packet would have renewed
+    /// The reading by which the guards of streams have run out, if other notes have by `at_ns`. A lost packet would have renewed
     /// its flow, and that flow's stream may resume a timeout after its end. So a loss holds this back for two.
     pub(super) fn streams_due_ns(&self, at_ns: u64, now_ns: u64, cx: &Context) -> u64 {
-        if cx.losses.is_empty() {
+        self.streams_of_class_due_ns(Class::Udp, at_ns, now_ns, cx)
+    }
+
+    #[inline]
+    fn streams_of_class_due_ns(&self, class: Class, at_ns: u64, now_ns: u64, cx: &Context) -> u64 {
+        if cx.losses.is_empty() || matches!(class, Class::Tcp | Class::Echo) {
             return at_ns;
         }
-        let timeout = Duration::from_nanos(self.quarantine.timeout_ns(Class::Udp, &cx.policy));
-        at_ns.min(before(now_ns, cx.losses.lag_of_notes(cx.now, cx.lag.min(cx.usual_lag), timeout * 2)))
+        let lags = [Duration::from_nanos(now_ns.saturating_sub(at_ns)), cx.lag.min(cx.usual_lag)];
+        let timeout = Duration::from_nanos(self.quarantine.timeout_ns(class, &cx.policy));
+        before(now_ns, cx.losses.lag_of_streams(cx.now, lags, timeout))
+    }
+
+    /// No stream of this class is guarded any more whose note ran out before this reading.
+    #[inline]
+    pub(super) fn unguarded_ns(&self, class: Class, now_ns: u64, cx: &Context) -> u64 {
+        self.streams_of_class_due_ns(class, self.settled_ns(class, now_ns, cx), now_ns, cx)
+    }
+
+    /// Forgets the notes that no class needs any more.
+    pub(super) fn sweep_notes(&mut self, now_ns: u64, cx: &Context) {
+        let due_ns = self.all_notes_due_ns(now_ns, cx.lag, cx).max(self.given_up.of_all_classes_ns());
+        let unguarded_ns = [Class::Udp, Class::DnsNtp].map(|class| self.unguarded_ns(class, now_ns, cx));
+        self.ports.streams.sweep(unguarded_ns.into_iter().fold(due_ns, u64::min));
     }
 
     /// [`Self::notes_due_ns`] for every class.

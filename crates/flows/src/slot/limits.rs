@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use ferry_wire::SlotId;
 use ferry_wire::config::{VipId, VipProtocol};
+use ferry_wire::packet::Protocol;
 
 use super::Slot;
 use super::shares::hurried_handshake_ns;
@@ -67,16 +68,22 @@ impl Slot {
         self.table.get(place).has_lapsed(self.table.lapsed_by_ns())
     }
 
-    /// A packet that came in time makes a lapsed flow count again, whatever the limit. A later one does so only as a new flow would.
+    /// A packet that came in time makes a lapsed flow count again, whatever the limit. So does any for a flow whose packets
+    /// may have been lost, and a server's datagram, of whose refusal the client would not hear. Any other does so only as a new flow would.
     #[cold]
     pub(super) fn check_revival(
         &mut self,
         place: Place,
+        way: Way,
         now_ns: u64,
         cx: &mut Context,
     ) -> Result<(), Discard> {
         let record = self.table.get(place);
-        if record.is_closed() || !record.has_lapsed(cx.earliest_ns(now_ns)) {
+        if record.is_closed()
+            || !record.has_lapsed(cx.earliest_ns(now_ns))
+            || !way.is_from_client() && record.flow.kind.protocol() != Protocol::Tcp
+            || cx.may_have_lost_renewal(record, now_ns)
+        {
             return Ok(());
         }
         let key = record.flow.client_key();

@@ -90,16 +90,18 @@ impl Slot {
         let deserves_note = !self.quarantine.is_in_force(class, cx.arrived_ns(now_ns))
             || is_stream && (key.way == Way::FromBackend || sender.is_first_at_port);
         let is_noted = sender.is_held || deserves_note && self.take_note_for_port(key, class, cx);
+        // With no room for a note of its own, a stream is guarded by counting as an orphan for that long.
+        let lasts_ns = if !is_noted && deserves_note { guarded.as_ns() - now_ns } else { timeout_ns };
         if is_noted {
-            self.ports.hold_for_stream(port, remote, guarded, policy);
+            self.ports.hold_for_stream(port, (key.network, remote), guarded, policy);
         } else {
-            self.note_unheld_port(key, class, until, deserves_note, policy);
+            self.note_unheld_port(key, class, Deadline::after(now_ns, lasts_ns), deserves_note, policy);
         }
         if may_be_orphan || !is_noted {
             // The stream's later packets have been noted as they came, unless the slot had stopped waiting for this one.
             let latest_ns = cx.latest_ns(now_ns) + ORPHANS_MARGIN_NS;
             let sent_ns = if self.is_late(now_ns, cx) { now_ns } else { latest_ns.min(now_ns) };
-            self.note_orphan(key, class, Deadline::after(sent_ns, timeout_ns), policy);
+            self.note_orphan(key, class, Deadline::after(sent_ns, lasts_ns), policy);
         }
         self.note_old_sender(key, guarded, policy);
         if key.kind == Kind::NatUdp {
@@ -124,14 +126,15 @@ impl Slot {
     ) -> bool {
         let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
         self.may_be_orphan(key, class, at_ns, policy)
-            && (!self.knows_orphans(class, at_ns) || self.ports.has_stream(client, backend, at_ns, policy))
+            && (!self.knows_orphans(class, at_ns)
+                || self.ports.has_stream(client, (key.network, backend), at_ns, policy))
     }
 
     /// Whether a backend's UDP may be a dead owner's stream that resumes.
     pub(super) fn may_be_paused_stream(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
         let Tuple { source: backend, destination: client } = self.aliases().real_tuple(key.tuple);
         self.quarantine.expects_streams(Class::Udp, at_ns)
-            || self.ports.has_stream(client, backend, at_ns, policy)
+            || self.ports.has_stream(client, (key.network, backend), at_ns, policy)
     }
 
     /// Whether the port or the backend of every orphan that was live at `at_ns` has been noted.
@@ -148,10 +151,11 @@ impl Slot {
     }
 
     /// For a lookup, whose server may send other UDP from the same port.
-    pub(super) fn has_any_orphan(&self, key: &Key, at_ns: u64, policy: &Policy) -> bool {
-        self.may_be_orphan(key, key.class(), at_ns, policy)
-            || self.has_noted_orphan(key, Class::Udp, at_ns, policy)
-            || self.quarantine.expects_streams(key.class(), at_ns)
+    pub(super) fn has_any_orphan(&self, key: &Key, at_ns: u64, now_ns: u64, cx: &Context) -> bool {
+        let udp_ns = at_ns.min(self.notes_due_ns(Class::Udp, now_ns, std::time::Duration::ZERO, cx));
+        self.may_be_orphan(key, key.class(), at_ns, &cx.policy)
+            || self.has_noted_orphan(key, Class::Udp, udp_ns, &cx.policy)
+            || self.quarantine.expects_streams(key.class(), self.streams_due_ns(udp_ns, now_ns, cx))
     }
 
     /// Whether a new flow that begins so would pass a dead owner's stream, of which nothing has been heard yet. A lookup
@@ -255,7 +259,7 @@ impl Slot {
     }
 }
 
-pub(super) fn take_one(notes: &mut u32, most: u32) -> bool {
+fn take_one(notes: &mut u32, most: u32) -> bool {
     let has_room = *notes < most;
     *notes += u32::from(has_room);
     has_room

@@ -3,11 +3,14 @@
 //! Such a client cannot be remapped unawares, so a second later it may have a new flow. That flow must still keep clear of
 //! whatever the servers of lost flows send, which [`Orphans`] says how to do.
 
+use std::net::{Ipv4Addr, SocketAddrV4};
+
 use ferry_wire::packet::{Protocol, ip};
 
 use super::Slot;
-use super::orphans::{of_class, take_one};
+use super::orphans::of_class;
 use crate::clock::Deadline;
+use crate::hash::scale;
 use crate::key::{Key, Tuple, Way};
 use crate::queries::Queries;
 use crate::table::Place;
@@ -18,6 +21,11 @@ use crate::{Context, Discard, Policy};
 const TOLD: [u8; 2] = [5, 6];
 /// This lies among the streams, since it judges packets that may still be waiting.
 const JUST_TOLD: u8 = 7;
+/// This lies among the hold-downs too.
+const RATION: u8 = 0x83;
+/// Once the common notes are gone, a VIP or a tenant gets more only until it has spent its rations, which are together worth a
+/// quarter of the slot's room. The fewer notes are left, the fewer rations count, so floods leave some for the others.
+const RATIONS: u64 = 8;
 /// How long a refusal is given to reach its client.
 const TELLING_NS: u64 = 1_000_000_000;
 /// In each class and timeout, a slot notes as many refusals as it has room for flows, and so many at least.
@@ -84,16 +92,34 @@ impl Slot {
         if notes.counted_until.has_passed(now_ns) {
             (notes.refusals, notes.counted_until) = (0, until);
         }
-        // Anyone can forge a VIP's clients, so as many again are kept for tenants.
-        let room = cx.room_in_slot(key, &self.ports.aliases);
-        let most = room.max(LEAST_NOTES).saturating_mul(if key.way == Way::ToVip { 1 } else { 2 });
-        if take_one(&mut notes.refusals, most.try_into().unwrap_or(u32::MAX)) {
+        let (taken, counted_until) = (u64::from(notes.refusals), notes.counted_until);
+        // Anyone can forge a VIP's clients, so as many again are kept for tenants. The last third is shared out.
+        let room = cx.room_in_slot(key, &self.ports.aliases).clamp(LEAST_NOTES, (u32::MAX / 3).into());
+        let is_common = taken < room * if key.way == Way::ToVip { 1 } else { 2 };
+        let rations = (RATIONS * (3 * room).saturating_sub(taken).min(room)).div_ceil(room);
+        let ration = |nth| self.ration(key, class, nth, policy);
+        let is_spent = |&nth: &u64| self.ports.hold_downs.contains(ration(nth), now_ns);
+        if is_common || rations.checked_sub(1).is_some_and(|last| !is_spent(&last)) {
+            // So many notes spend one, on average. To count them all would take more memory than the notes do.
+            let spends = scale(self.of_client(RATION, key, policy), room / 4 / RATIONS) == 0;
+            if let Some(spent) = spends.then(|| (0..RATIONS).find(|it| !is_spent(it))).flatten().map(ration) {
+                self.ports.hold_downs.insert(spent, counted_until);
+            }
+            self.quarantine.notes.get_or_insert_default()[class as usize].refusals += 1;
             for purpose in TOLD {
                 self.ports.hold_downs.insert(self.of_client(of_class(purpose, class), key, policy), until);
             }
             self.ports.streams.insert(self.just_told(key, policy), Deadline::after(now_ns, TELLING_NS));
             cx.repeat_refusal(self.id, key, self.aliases());
         }
+    }
+
+    /// The digest of one of the rations of this client's VIP or tenant.
+    fn ration(&self, key: &Key, class: Class, nth: u64, Policy { hasher, .. }: &Policy) -> u64 {
+        let nobody = SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, 0);
+        let vip = if key.way == Way::ToVip { key.tuple.destination } else { nobody };
+        let party = hasher.extend(hasher.digest(of_class(RATION, class), vip, vip), key.network.0.into());
+        hasher.extend(party, nth)
     }
 
     /// A client's packet that reached the tier before the client was refused is the lost flow's, however long it has waited.

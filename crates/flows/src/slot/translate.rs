@@ -133,7 +133,7 @@ impl Slot {
         }
         let had_lapsed = self.has_lapsed(place);
         if had_lapsed {
-            self.check_revival(place, now_ns, cx)?;
+            self.check_revival(place, lookup.key.way, now_ns, cx)?;
         }
         match protocol {
             Protocol::Tcp => {

@@ -59,8 +59,9 @@ impl Slot {
                     && only.is_none_or(|ports| ports.used_by(&ends, !record.flow.kind.is_nat()).is_some())
                     && self.is_open(place, now_ns, cx)
             };
+            let is_there = || !record.deadline.has_passed(now_ns) || self.is_open(place, now_ns, cx);
             match purpose {
-                Purpose::Find(wanted) if is_wanted(record, self.aliases(), wanted, now_ns) => {}
+                Purpose::Find(wanted) if is_wanted(record, self.aliases(), wanted) && is_there() => {}
                 Purpose::List(selector, _) if is_selected(selector) => {}
                 Purpose::Kill(selector) if is_selected(selector) => killed.push(place),
                 Purpose::CheckPorts => {
@@ -91,7 +92,11 @@ impl Slot {
     pub fn seek_lowered_timeouts(&self, from: u32, cx: &Context) -> Option<u32> {
         let (idle, now_ns) = (&cx.policy.waits.idle, self.clock.read_ns(cx.now));
         let due_ns = |class| self.notes_due_ns(class, now_ns, cx.lag, cx);
+        // A successor would guard streams for two of the present timeouts.
+        let guarded_ns = now_ns + 2 * idle[Class::Udp as usize].max(idle[Class::DnsNtp as usize]).as_ns();
         if self.quarantine.allows_for_longer(idle, due_ns)
+            || self.quarantine.guards_for_longer(idle, guarded_ns)
+            || self.ports.expects_some_stream(guarded_ns, &cx.policy)
             || self.quarantine.holds_down_successors_port(due_ns(Class::Udp))
         {
             return Some(from);
@@ -131,12 +136,11 @@ impl Policy {
     }
 }
 
-fn is_wanted(record: &Record, aliases: &Aliases, Wanted { address, remote }: Wanted, now_ns: u64) -> bool {
+fn is_wanted(record: &Record, aliases: &Aliases, Wanted { address, remote }: Wanted) -> bool {
     let ends = record.flow.ends(aliases);
     let all = [ends.client, ends.server, ends.mapping];
     (all.contains(&address) || address == aliases.real(record.flow.client_at_backend()))
         && remote.is_none_or(|remote| all.contains(&remote))
-        && !record.deadline.has_passed(now_ns)
 }
 
 fn describe(record: &Record, aliases: &Aliases, now_ns: u64, cx: &Context) -> FlowState {

@@ -7,7 +7,8 @@ use ferry_flows::{Discard, Verdict};
 use ferry_wire::Side::{Backends, Outside, Tenants};
 use ferry_wire::config::Timeouts;
 use ferry_wire::packet::build::Transport;
-use ferry_wire::{Config, VERSION};
+use ferry_wire::table::Change;
+use ferry_wire::{Config, Epoch, Owner, SlotId, VERSION};
 
 use crate::moving::moved;
 use crate::retries::{fail_over, found, one_vip, successor};
@@ -62,6 +63,84 @@ fn and_for_two_timeouts_after_a_loss_that_outlasts_its_quarantine() {
         assert!(open(&mut tier, 100_000, 30_000).len() > 7000);
         assert_eq!(tier.delivers(SERVER, &old), 0, "streams reached other clients");
     }
+}
+
+/// They have been heard until long after the successor's own guard has ended, and then lose their packets.
+#[test]
+fn so_it_does_for_streams_that_have_outlasted_that_guard() {
+    let (mut table, mut owner) = found(VERSION, &config(16));
+    let (old, mut tier) = (open(&mut owner, 0, 30_000), fail_over(&mut table));
+    for _ in 0..8 {
+        tier.wait(TIMEOUT / 2);
+        assert_eq!(tier.delivers(SERVER, &old), 0);
+    }
+    crate::losses::shed(&mut tier, TIMEOUT * 3 / 2);
+    tier.wait(TIMEOUT * 19 / 10);
+    tier.expire();
+    assert!(open(&mut tier, 100_000, 30_000).len() > 7000);
+    assert_eq!(tier.delivers(SERVER, &old), 0, "streams reached other clients");
+}
+
+#[test]
+fn and_for_those_that_come_when_a_forger_has_used_up_its_notes() {
+    let (mut table, mut owner) = found(VERSION, &config(16));
+    let (old, mut tier) = (open(&mut owner, 0, 30_000), fail_over(&mut table));
+    for round in 0..8 {
+        tier.wait(TIMEOUT / 2);
+        for n in (0..128_000).filter(|_| round < 6) {
+            let (forged, port) = (end([198, 18, 0, 1], 1024 + (n / 1600) as u16), 1536 + (n % 1600) as u16);
+            tier.send(Outside, &udp(forged, end([203, 0, 113, 1], port)));
+        }
+        if round > 0 {
+            assert_eq!(tier.delivers(SERVER, &old), 0);
+        }
+    }
+    tier.wait(TIMEOUT * 19 / 10);
+    assert!(open(&mut tier, 100_000, 30_000).len() > 7000);
+    assert_eq!(tier.delivers(SERVER, &old), 0, "streams reached other clients");
+}
+
+/// A successor would guard it for only twice the new timeout.
+#[test]
+fn a_lowered_timeout_does_not_count_as_fallen_while_a_stream_may_resume_by_the_old_one() {
+    let mut lowered = config(1);
+    lowered.timeouts.udp = SECOND * 5;
+    for mut tier in [Tier::new(&config(1)), Tier::successor(&config(1))] {
+        tier.send(Tenants, &udp(TENANT, SERVER));
+        tier.wait(TIMEOUT + SECOND);
+        tier.expire();
+        tier.configure(&lowered);
+        let must_wait = [TIMEOUT - SECOND * 22, SECOND * 22].map(|wait| {
+            tier.wait(wait);
+            tier.slots[0].seek_lowered_timeouts(0, &tier.cx).is_some()
+        });
+        assert_eq!(must_wait, [true, false]);
+    }
+}
+
+/// The backend served another VIP in the log that was lost.
+// Known issue: journal/bugs/restored-guard.md
+#[test]
+#[should_panic(expected = "it passed in this VIP's name")]
+fn a_restored_tier_passes_an_old_stream_in_no_vips_name_for_two_timeouts_after_its_last_packet() {
+    let mut table = table_after(VERSION, &[&one_vip()]);
+    table.apply(&Change::Inherited { slots: vec![SlotId(0)], owner: Owner::NOBODY, epoch: Epoch(2) });
+    let mut tier = Tier::following(after_deaths(table.deaths[0], &table.config), &table);
+    stream(&mut tier, &[udp(BACKEND, CLIENT)]);
+    tier.wait(TIMEOUT * 19 / 10);
+    tier.send(Outside, &udp(CLIENT, VIP));
+    let verdict = tier.send(Backends, &udp(BACKEND, CLIENT)).0;
+    assert_ne!(verdict, Verdict::Forward(Outside), "it passed in this VIP's name");
+}
+
+#[test]
+fn a_lookup_passes_no_paused_stream_in_the_second_timeout_after_a_loss() {
+    let resolver = end([198, 51, 100, 53], 53);
+    let mut tier = successor(&Config { timeouts: Timeouts::default(), ..config(1) });
+    crate::losses::shed(&mut tier, TIMEOUT * 3 / 2);
+    tier.wait(TIMEOUT * 19 / 10);
+    let port = tier.maps(&udp(TENANT, resolver));
+    tier.answers(Outside, &other_udp(resolver, port), Discard::NoFlow);
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Flows, quarantines and streams after a time in which the tier may have lost their packets.
 
-use std::net::SocketAddrV4;
+use std::collections::BTreeSet;
+use std::net::{IpAddr, SocketAddrV4};
 use std::time::Duration;
 
 use ferry_flows::Discard;
 use ferry_flows::losses::Loss;
 use ferry_wire::Side::{Outside, Tenants};
+use ferry_wire::survey::{Purpose, Wanted};
 
 use crate::streams::{PORT, first_of_slot};
 use crate::tier::*;
@@ -111,17 +113,90 @@ fn a_dead_owners_flow_is_refused_however_long_its_packets_are_shed() {
     assert_ne!(verdict, ferry_flows::Verdict::Forward(Outside), "it was remapped");
 }
 
-// Known issue: journal/bugs/losses-use-up-ports.md
+/// Its stream may have lost every packet for two timeouts, and then paused for two. The flow may give way to another server's first.
 #[test]
-#[should_panic(expected = "its port is still barred")]
-fn a_port_serves_the_same_server_again_as_soon_under_a_flood_as_without() {
+fn a_flood_prolongs_the_guard_of_a_stream_only_once() {
+    for gives_way_after in [None, Some(UDP * 3 / 2), Some(UDP * 3)] {
+        let (mut tier, _) = with_one_flow();
+        tier.slots.truncate(1);
+        let next = of_another_client(&tier);
+        let waited = gives_way_after.unwrap_or(UDP * 4 - SECOND);
+        shed(&mut tier, waited);
+        tier.answers(Tenants, &next, Discard::PortsFull);
+        shed(&mut tier, UDP * 4 - SECOND - waited);
+        tier.answers(Tenants, &next, Discard::PortsFull);
+        shed(&mut tier, SECOND * 2);
+        assert_eq!(tier.maps(&next), PORT, "it gave way after {gives_way_after:?}");
+    }
+}
+
+#[test]
+fn a_flow_that_has_given_way_has_its_stream_guarded_for_two_timeouts_after_the_last_loss() {
     let (mut tier, _) = with_one_flow();
     tier.slots.truncate(1);
-    shed(&mut tier, UDP * 2 + SECOND * 5);
     let next = of_another_client(&tier);
-    assert_eq!(
-        tier.send(Tenants, &next).0,
-        ferry_flows::Verdict::Forward(Outside),
-        "its port is still barred"
-    );
+    shed(&mut tier, UDP * 3 / 2);
+    for wait in [Duration::ZERO, UDP * 2 - SECOND] {
+        tier.wait(wait);
+        tier.expire();
+        tier.answers(Tenants, &next, Discard::PortsFull);
+    }
+    tier.wait(SECOND * 2);
+    assert_eq!(tier.maps(&next), PORT);
+}
+
+/// With no loss this load would have two fifths of the 2,500 ports that UDP to one server may have.
+#[test]
+fn steady_udp_to_one_server_goes_on_through_an_endless_flood_and_only_the_oldest_flows_give_way() {
+    let mut tier = Tier::new(&config(16));
+    let mut requests = (0..).map(|n| udp(nth_of_many(TENANT, n), SERVER));
+    let (policy, mut opened) = (tier.cx.policy.clone(), Vec::new());
+    let mut requests = requests.by_ref().filter(|it| policy.steer(Tenants, it).is_ok_and(|it| it.0 == 0));
+    tier.slots.truncate(1);
+    for _ in 0..2000 {
+        shed(&mut tier, SECOND);
+        opened.extend(requests.by_ref().take(4).map(|it| tier.maps(&it)));
+        // The last three timeouts have had so many.
+        assert!(tier.counts().0 as usize >= opened.len().min(4 * 360));
+    }
+}
+
+#[test]
+fn a_flow_that_passes_two_workers_is_kept_for_what_the_other_may_have_lost() {
+    let mut tier = Tier::new(&config(1));
+    tier.cx.losses.own_addresses = BTreeSet::from([PORT, VIP].map(|it| IpAddr::V4(*it.ip()))).into();
+    let port = tier.maps(&udp(TENANT, VIP));
+    tier.balances(&udp(port, VIP));
+    tier.maps(&udp(TENANT, SERVER));
+    tier.balances(&udp(CLIENT, VIP));
+    tier.wait(UDP / 2);
+    let began = tier.cx.now;
+    tier.wait(SECOND);
+    tier.cx.losses.note_elsewhere(Loss { began, ended: tier.cx.now }, DNS);
+    let flows = [UDP - SECOND, SECOND * 2].map(|wait| {
+        tier.wait(wait);
+        tier.expire();
+        tier.counts().0
+    });
+    assert_eq!(flows, [2, 0]);
+}
+
+#[test]
+fn a_flow_that_may_have_lost_its_packets_goes_on_though_its_vip_has_filled_up_meanwhile() {
+    let mut config = config(1);
+    config.vips[0].max_flows = Some(1);
+    let mut tier = Tier::new(&config);
+    tier.balances(&udp(CLIENT, VIP));
+    shed(&mut tier, UDP * 3 / 2);
+    tier.balances(&udp(nth(CLIENT, 1), VIP));
+    tier.answers(Outside, &udp(nth(CLIENT, 2), VIP), Discard::VipFull);
+    tier.forwards(ferry_wire::Side::Backends, &udp(BACKEND, CLIENT), Outside);
+}
+
+#[test]
+fn a_flow_that_is_kept_is_found_by_an_operator() {
+    let (mut tier, _) = with_one_flow();
+    shed(&mut tier, UDP * 2);
+    let wanted = Wanted { address: PORT.into(), remote: None };
+    assert_eq!(tier.slots[0].walk(0, Purpose::Find(wanted), &mut tier.cx).matched, 1);
 }

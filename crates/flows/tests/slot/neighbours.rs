@@ -96,9 +96,7 @@ fn a_streams_packet_tries_only_its_backends_vips_and_a_flood_of_them_only_the_fi
     }
 }
 
-// Known issue: journal/bugs/neighbours-orphans.md
 #[test]
-#[should_panic(expected = "another tenant's orphan")]
 fn a_successors_orphan_does_not_keep_a_client_from_the_other_tenants_backend() {
     // Each backend has two VIPs, so a successor cannot tell for which of them it sends.
     let fourth = end([192, 0, 2, 4], 80);

@@ -358,3 +358,17 @@ fn a_client_whose_errors_are_all_lost_keeps_its_port_or_is_refused() {
     let next = retry(&mut fail_over(&mut table), Tenants, &udp(TENANT, SERVER));
     assert!(next.is_none_or(|it| it.source == port), "it was remapped unawares");
 }
+
+#[test]
+fn one_vips_or_tenants_flood_of_refusals_keeps_no_other_ones_clients_from_being_admitted() {
+    let mut config = config(1);
+    config.vips[1].backends = vec![backend(2, 1)];
+    for (side, flooders, target) in [(Outside, CLIENT, VIP), (Tenants, TENANT, SERVER)] {
+        let mut tier = successor(&config);
+        tier.cx.flows_per_slot = 4096;
+        (0..60_000).for_each(|n| _ = tier.send(side, &udp(nth_of_many(flooders, n), target)));
+        for client in (0..50).map(|n| nth(SERVER, n)) {
+            assert!(retry(&mut tier, Outside, &udp(client, OTHER_VIP)).is_some(), "{client} is kept out");
+        }
+    }
+}

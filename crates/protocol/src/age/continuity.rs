@@ -2,12 +2,17 @@
 //!
 //! That takes two kinds of evidence, which the switches give with each lease as a [`Continuity`]:
 //!
-//! - Each switch that the router may have used says that it was running, and dropped nothing for this worker.
-//! - Some switch says that it was ready, so that the router had a route.
+//! - Each switch that the router may have used says that it was running, and dropped nothing for this worker. And it has answered
+//!   the worker's requests of that time, if only later, which shows that its host was receiving.
+//! - Some switch says that it had been ready for the router's hold time, so that the router had a route.
+//!
+//! A flow between a tenant and one of the tier's own VIPs passes two workers. For that, a drop or a delay on any link is a loss too.
 //!
 //! Any time for which either is missing becomes a [`Loss`], before the watermark can pass it. A move passes those on, since its
 //! destination may be newer. While a listed switch is only silent there is no loss yet, for the watermark itself waits.
 
+use std::net::IpAddr;
+use std::sync::Arc;
 use std::time::Duration;
 
 use ferry_flows::Context;
@@ -73,9 +78,11 @@ struct Heard {
     word: Word,
     /// The reading of its latest drop that has been noted.
     noted_drop: Time,
-    /// Since when it had been ready, and since when the router is known to have used it.
-    ready_since: Time,
-    used_since: Time,
+    /// The same on any link.
+    noted_drop_elsewhere: Time,
+    /// From when on the router must know that it is ready, and the same since it was last paused.
+    used_from: Time,
+    used_after_pause: Time,
 }
 
 #[derive(Default)]
@@ -84,8 +91,12 @@ pub struct Evidence {
     heard: LiteMap<SwitchId, Heard>,
     /// Every time that a flow may take to send again, shortest first.
     timeouts: [Duration; 4],
-    /// The version of this worker's first table, and when that came.
-    began: Option<(Version, Time)>,
+    /// When this worker's first table came.
+    began: Option<Time>,
+    /// The table's unlisted route, as of the last change.
+    unlisted_route: Version,
+    /// While the router may be sending to a switch that this worker has not seen go: since when it has known that.
+    unknown_route_since: Option<Time>,
     /// The switches that the table's latest changes show to have left in good order.
     have_left: Vec<SwitchId>,
     /// No slot has had an owner, so no flow can have lost a packet.
@@ -93,8 +104,6 @@ pub struct Evidence {
     /// The router's routes are accounted for up to this time.
     routed_until: Option<Time>,
     has_seen_a_route: bool,
-    /// It had no route then, and may be slow to take one up again.
-    awaits_router: bool,
 }
 
 impl Evidence {
@@ -105,14 +114,37 @@ impl Evidence {
             self.routed_until = Some(now + Timing::new(table).report());
         }
         self.awaits_first_owners = table.slots.iter().all(|it| it.epoch == Epoch(0));
+        if changed.config {
+            let vips =
+                table.config.vips.iter().map(|it| it.address).chain(table.retired_vips.iter().copied());
+            let pool = table.config.public.iter().map(|it| IpAddr::V4(it.address));
+            self.losses.own_addresses = Arc::new(vips.map(|it| it.ip()).chain(pool).collect());
+        }
         self.have_left.clone_from(&changed.left_switches);
         self.losses.router_leaves_within = table.config.timing.router_leaves_within();
-        self.began.get_or_insert((table.version, now));
+        // A worker that has known the switch for long enough to find it silent can date its end better.
+        let is_new = now - *self.began.get_or_insert(now) <= Timing::new(table).lease;
+        let is_news =
+            std::mem::replace(&mut self.unlisted_route, table.unlisted_route) != table.unlisted_route;
+        self.allow_for_unknown_route(now);
+        if table.unlisted_route == 0 {
+            self.unknown_route_since = None;
+        } else if is_news && (is_new || changed.unlisted_switch_in != Some(table.unlisted_route)) {
+            self.unknown_route_since = Some(now);
+        }
         let Connectionless { dns_ntp, icmp, udp } = table.config.timeouts.connectionless();
         let tcp = table.config.timeouts.tcp_established.min(TCP_RETRANSMITS_WITHIN);
         let longest = [table.longest.dns_ntp, table.longest.icmp, table.longest.udp];
         self.timeouts = [dns_ntp, icmp, udp, longest.into_iter().fold(tcp, Duration::max)];
         self.timeouts.sort();
+    }
+
+    fn allow_for_unknown_route(&mut self, now: Time) {
+        if let Some(since) = self.unknown_route_since {
+            let left_by = since + self.losses.router_leaves_within;
+            self.note_short(since, left_by.min(now));
+            self.unknown_route_since.take_if(|_| now >= left_by);
+        }
     }
 
     /// Must go with each new reading of the watermark.
@@ -132,6 +164,13 @@ impl Evidence {
     fn note_short(&mut self, began: Time, ended: Time) {
         if began < ended {
             self.losses.note_short(Loss { began, ended }, self.timeouts[0]);
+        }
+    }
+
+    /// Packets for other workers have waited or been dropped in this time.
+    pub fn note_elsewhere(&mut self, began: Time, ended: Time) {
+        if began < ended {
+            self.losses.note_elsewhere(Loss { began, ended }, self.timeouts[0]);
         }
     }
 
@@ -156,37 +195,50 @@ impl Evidence {
             let joined_at = word.continuity.map_or(now, |it| word.latest(it.joined_at));
             self.note(last.watermark, joined_at.min(routed_until));
         }
-        let mut heard = Heard { word, noted_drop: Time::ZERO, ready_since: asked_at, used_since: asked_at };
-        heard.noted_drop = same.map_or(Time::ZERO, |it| it.noted_drop);
-        let has_paused = same.is_some_and(|it| word.shows_pause_since(&it.word, timing));
+        // It may have been unplugged or paused. One request or its answer can go missing on any network.
+        if asked_at - last.asked_at > timing.silence() + timing.report() {
+            self.note(last.watermark, asked_at.min(routed_until));
+        }
+        if earlier.is_none() && asked_at - last.asked_at > timing.silence() {
+            self.note_silence_before_start(last, routed_until, timing);
+        }
+        let used_again_at = asked_at + timing.router_leaves_within;
+        let mut heard = Heard {
+            word,
+            ..same.unwrap_or(Heard {
+                word,
+                noted_drop: Time::ZERO,
+                noted_drop_elsewhere: Time::ZERO,
+                used_from: if earlier.is_some() { used_again_at } else { asked_at },
+                used_after_pause: Time::ZERO,
+            })
+        };
+        if same.is_some_and(|it| word.shows_pause_since(&it.word, timing)) {
+            heard.used_after_pause = used_again_at;
+        }
         if let Some(continuity) = word.continuity {
+            let is_recent = |at| word.latest(at) + AGE_ERROR > last.watermark;
+            if continuity.any.at > heard.noted_drop_elsewhere && is_recent(continuity.any.at) {
+                heard.noted_drop_elsewhere = continuity.any.at;
+                let began = word.earliest(continuity.any.since).min(last.watermark);
+                self.note_elsewhere(began, word.latest(continuity.any.at).min(now));
+            }
             let Dropped { since, at } = if is_settled { continuity.own } else { continuity.any };
             // A drop from just before a move's offer may have been news to its source too.
-            if at > heard.noted_drop && word.latest(at) + AGE_ERROR > last.watermark {
+            if at > heard.noted_drop && is_recent(at) {
                 heard.noted_drop = at;
                 let began = word.earliest(since).min(last.watermark);
                 let has_returned = word.earliest(since) > routed_until;
                 self.note(began, word.latest(at).min(if has_returned { now } else { routed_until }));
             }
-            // This worker started after that switch was forgotten, or too shortly before to find it silent.
-            let is_news =
-                same.is_none_or(|it| it.word.continuity.is_none_or(|it| it.forgot != continuity.forgot));
-            if let (true, Some((forgot_in, at)), Some((first, began))) =
-                (is_news, continuity.forgot, self.began)
-                && (forgot_in <= first || word.earliest(at) - began <= timing.silence())
-            {
-                self.note_short(began, word.latest(at) + timing.router_leaves_within);
-            }
-            if !has_paused {
-                heard.ready_since = word.latest(continuity.ready_since);
-                heard.used_since = continuity.used_since.map_or(Time::NEVER, |it| word.latest(it));
-            }
+            heard.used_from = word.latest(continuity.used_from);
         } else if let Some(same) = same {
             // All that it can show is that its answers have been regular, and its packets prompt.
             if now - last.watermark > timing.lease {
                 self.note(last.watermark, now.min(routed_until));
-            } else if same.word.is_ready {
-                (heard.ready_since, heard.used_since) = (same.ready_since, same.used_since);
+            }
+            if !same.word.is_ready && self.has_seen_a_route {
+                heard.used_from = used_again_at;
             }
         }
         self.heard.insert(from, heard);
@@ -213,15 +265,27 @@ impl Evidence {
         };
         if may_be_routed {
             self.note_short(last.watermark, routed_until);
+            if word.is_none() {
+                self.note_silence_before_start(last, routed_until, timing);
+            }
+        }
+    }
+
+    /// A switch that has been silent since this worker started may have been so for any time before, and a move may have brought
+    /// flows of that time.
+    fn note_silence_before_start(&mut self, last: Before, routed_until: Time, timing: &Timing) {
+        if self.began.is_some_and(|began| last.asked_at <= began + timing.lease) {
+            self.note_short(Time::ZERO, last.watermark.min(routed_until));
         }
     }
 
     /// Every switch that the router may still use has answered since `all_asked_at`, and those have this `lag`.
     pub fn review(&mut self, now: Time, all_asked_at: Time, lag: Duration) {
+        self.allow_for_unknown_route(now);
         self.losses.forget(now, lag, self.timeouts[3]);
         let mut until = self.routed_until.unwrap_or(now);
         loop {
-            let since = |it: &Heard| if self.awaits_router { it.used_since } else { it.ready_since };
+            let since = |it: &Heard| it.used_from.max(it.used_after_pause);
             let later = self.heard.values().filter(|it| it.word.is_ready && it.word.sample.asked_at > until);
             let goes_on = later.clone().filter(|it| since(it) <= until);
             let (furthest, resumes) = (
@@ -229,11 +293,9 @@ impl Evidence {
                 later.map(since).min().unwrap_or(Time::NEVER),
             );
             if let Some(furthest) = furthest {
-                (until, self.has_seen_a_route, self.awaits_router) = (furthest, true, false);
+                (until, self.has_seen_a_route) = (furthest, true);
             } else if all_asked_at <= until {
                 break;
-            } else if self.has_seen_a_route && !self.awaits_router {
-                self.awaits_router = true;
             } else {
                 self.note(until, resumes.min(now));
                 if resumes >= now {
@@ -256,23 +318,50 @@ impl Evidence {
         for (began, ended) in ended_lives.map(|it| (it.watermark, it.routed_until.min(now))).chain(unrouted) {
             losses.note(Loss { began, ended }, self.timeouts[0]);
         }
+        if table.format >= FORMAT_10 {
+            return Holds { unaccounted, losses: losses.export(now), ..Holds::default() };
+        }
         let [firm, lenient] = [losses.long, losses.all].map(|it| it.hold(now, self.timeouts[3]));
-        Holds { firm, lenient, unaccounted }
+        Holds { firm, lenient, ..Holds::default() }
     }
 
-    /// Takes in the same from the source of a move. A hold lasts beyond its loss for the longest timeout that fits in it.
+    /// Takes in the same from the source of a move. A hold of format 9 lasts beyond its loss for the longest timeout that fits in it.
     pub fn note_holds_elsewhere(&mut self, now: Time, holds: &Holds) {
         // It has accounted for the time since its own start already.
-        if let (Some(span), Some((_, began))) = (holds.unaccounted, self.began)
+        if let (Some(span), Some(began)) = (holds.unaccounted, self.began)
             && before(now, span) < began
         {
             self.routed_until = self.routed_until.min(Some(before(now, span)));
         }
+        self.losses.import(now, &holds.losses);
         for (hold, is_long) in [(holds.firm, true), (holds.lenient, false)] {
             if let Some(hold @ (began_ago, lasts)) = hold {
                 let fits = self.timeouts.into_iter().rfind(|&it| it <= began_ago.saturating_add(lasts));
                 self.losses.note_hold(now, hold, fits.unwrap_or_default(), is_long);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ferry_wire::ConfigFile;
+
+    use super::*;
+
+    /// The guard of a stream needs a loss for two timeouts, and two losses that are far apart are not one long one.
+    #[test]
+    fn a_move_passes_each_loss_on_as_it_is_for_as_long_as_its_source_remembers_it() {
+        let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let at = |seconds| Time::ZERO + Duration::from_secs(seconds);
+        let [mut source, mut destination] = [(); 2].map(|()| Evidence::default());
+        for evidence in [&mut source, &mut destination] {
+            evidence.follow(at(1), &table, &Changed::default());
+        }
+        source.note(at(100), at(110));
+        source.note(at(200), at(210));
+        source.note_short(at(230), at(260));
+        destination.note_holds_elsewhere(at(400), &source.holds(at(400), [].into_iter(), &table));
+        assert_eq!(destination.losses, source.losses);
     }
 }

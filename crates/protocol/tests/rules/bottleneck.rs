@@ -342,7 +342,16 @@ fn so_does_a_busy_one_with_a_queue_of_four_packets_that_many_switches_share() {
 fn so_do_busy_ones_that_must_soon_go_back_to_whole_packets() {
     gains_on_its_backlog(Bench::new(3, 1500, 100, 6 << 10), 85);
     gains_on_its_backlog(Bench::new(30, 1500, 20, 64 << 10), 85);
-    gains_on_its_backlog(Bench::new(30, 8900, 100, 6 << 10), 85);
+    // With jumbo frames the first 100 ms lose a few datagrams, so one look at that instant says little.
+    let new_bench = || Bench::new(30, 8900, 100, 6 << 10);
+    let [mut uncut, mut bench] = [new_bench(), new_bench()];
+    [&mut uncut, &mut bench].into_iter().for_each(|it| it.run(ms(100), 85, true));
+    let looks = (0..20).map(|_| {
+        uncut.run(ms(10), 85, true);
+        uncut.waiting()
+    });
+    assert!(looks.sum::<u64>() < 20 * 10, "the link carries this traffic");
+    gains_after_a_cut(bench, 85);
 }
 
 /// Its switches are still searching their paths, so it loses a few datagrams even before the cut.

@@ -89,7 +89,13 @@ fn flows(workers: &mut Workers, who: WorkerId) -> u32 {
 }
 
 fn forget(workers: &mut Workers) {
-    workers.tier.log(Record::Forgot { switch: SWITCHES[0] });
+    forget_for_good(workers, SWITCHES[0]);
+}
+
+/// The router has left it too, so no flow is kept for what it may still be sent.
+fn forget_for_good(workers: &mut Workers, switch: SwitchId) {
+    workers.tier.log(Record::Forgot { switch });
+    workers.tier.log(Record::RouterLeft(workers.tier.cluster.table.unlisted_route));
 }
 
 fn restart(workers: &mut Workers) {
@@ -219,9 +225,7 @@ fn a_packet_that_has_outlived_its_switch_opens_no_flow_at_its_slots_next_owner()
 fn nor_does_one_whose_switch_the_source_never_knew() {
     let (mut workers, _) = with_a_flow();
     let switch = SwitchId(3);
-    workers.wait(ms(1000));
-    [A, B].into_iter().for_each(|who| _ = workers.renew(who));
-    workers.wait(ms(800));
+    (0..9).for_each(|_| idle_once(&mut workers, &[A], ms(0)));
     let offer = workers.offer();
     let confirmed = workers.tell(A, B, &offer.transfers);
     workers.tell(B, A, &confirmed.transfers);
@@ -231,7 +235,7 @@ fn nor_does_one_whose_switch_the_source_never_knew() {
     let from = workers.tier.life(NodeId::Switch(switch));
     let origin = Origin { switch, incarnation: from.incarnation, ..workers.origin() };
     workers.tell_clock(B, origin);
-    workers.tier.log(Record::Forgot { switch });
+    forget_for_good(&mut workers, switch);
     workers.send_table(A);
     (0..6).for_each(|_| idle_once(&mut workers, &[A], ms(0)));
     assert_eq!(flows(&mut workers, A), 0, "the flow has yet to end");
@@ -264,9 +268,7 @@ fn packet_goes_round_a_source_that_never_knew_its_switch(is_offered_first: bool,
         let confirmed = workers.tell(A, B, &offer.transfers);
         workers.tell(B, A, &confirmed.transfers);
     };
-    workers.wait(ms(1000));
-    [A, B].into_iter().for_each(|who| _ = workers.renew(who));
-    workers.wait(ms(800));
+    (0..9).for_each(|_| idle_once(&mut workers, &[A], ms(0)));
     if is_offered_first {
         install(&mut workers);
     }
@@ -274,7 +276,7 @@ fn packet_goes_round_a_source_that_never_knew_its_switch(is_offered_first: bool,
     let from = workers.tier.life(NodeId::Switch(switch));
     let origin = Origin { switch, incarnation: from.incarnation, ..workers.origin() };
     workers.tell_clock(B, origin);
-    workers.tier.log(Record::Forgot { switch });
+    forget_for_good(&mut workers, switch);
     workers.send_table(A);
     (0..6).for_each(|_| idle_once(&mut workers, &[A], ms(0)));
     assert_eq!(flows(&mut workers, A), 0, "the flow has yet to end");

@@ -18,8 +18,10 @@ pub struct Loss {
 #[derive(Default)]
 pub struct Losses {
     pub spans: Vec<Loss>,
-    /// While the router may have no route: since when, and since when some switch has been ready again.
-    unrouted: Option<(Time, Option<Time>)>,
+    /// Since when the router may have had no route.
+    unrouted: Option<Time>,
+    /// While the log says that the router may be sending to a switch that some worker has never known.
+    unlisted_route: Option<Loss>,
     /// For each UDP flow or echo, when each packet that should renew it was sent, and by which end.
     renewals: BTreeMap<usize, Vec<(Time, usize)>>,
 }
@@ -34,17 +36,25 @@ impl Losses {
 
     /// With the time for which the router may have had no route.
     pub fn all(&self, now: Time) -> impl Iterator<Item = Loss> {
-        self.spans.iter().copied().chain(self.unrouted.map(|(began, _)| Loss { began, ended: now }))
+        self.spans
+            .iter()
+            .copied()
+            .chain(self.unlisted_route)
+            .chain(self.unrouted.map(|began| Loss { began, ended: now }))
+    }
+
+    pub fn note_unlisted_route(&mut self, now: Time, ended: Time) {
+        self.unlisted_route.get_or_insert(Loss { began: now, ended }).ended = ended;
+    }
+
+    pub fn end_unlisted_route(&mut self, by: Time) {
+        if let Some(Loss { began, ended }) = self.unlisted_route.take() {
+            self.note(began, ended.min(by));
+        }
     }
 
     pub fn renewals(&self, flow: usize) -> impl Iterator<Item = (Time, usize)> {
         self.renewals.get(&flow).into_iter().flatten().copied()
-    }
-
-    fn router_returns(&mut self, now: Time) {
-        if let Some((began, _)) = self.unrouted.take() {
-            self.note(began, now);
-        }
     }
 }
 
@@ -56,47 +66,34 @@ impl Checker {
         }
     }
 
-    /// The router may take its hold time to use a switch again, unless a packet shows that it has.
-    pub fn follow_router(&mut self, now: Time, has_ready_switch: bool) {
+    /// The router may take its hold time to use a switch. The one that has been ready for longest has been so `for_long`.
+    pub fn follow_router(&mut self, now: Time, for_long: Option<Duration>) {
         let (takes, losses) = (self.silences.router_leaves_within, &mut self.silences.losses);
-        match (&mut losses.unrouted, has_ready_switch) {
-            (Some((began, _)), true) if *began == Time::ZERO => losses.router_returns(now),
-            (Some((_, ready_at)), true) => {
-                if now - *ready_at.get_or_insert(now) > takes {
-                    losses.router_returns(now);
-                }
-            }
-            (None, true) => {}
-            (unrouted, false) => *unrouted = Some((unrouted.map_or(now, |it| it.0), None)),
-        }
-    }
-
-    pub fn lists(&self, switch: ferry_wire::SwitchId) -> bool {
-        self.cluster.table.switch(switch).is_some()
-    }
-
-    /// A packet goes to a switch that is ready.
-    pub fn routed(&mut self, arrived_at: Time) {
-        let losses = &mut self.silences.losses;
-        if losses.unrouted.is_some_and(|(_, ready_at)| ready_at.is_some_and(|at| at < arrived_at)) {
-            losses.router_returns(arrived_at);
+        if for_long.is_none_or(|it| it <= takes) {
+            losses.unrouted.get_or_insert(now);
+        } else if let Some(began) = losses.unrouted.take() {
+            losses.note(began, now);
         }
     }
 
     /// A switch or its host has dropped a packet, which may have been of any flow.
     pub fn dropped(&mut self, now: Time) {
-        let began = self.silences.unheard_since(now);
+        let (silent_since, lease) = (self.silences.unheard_since(now), self.setup.config.timing.lease);
+        // In format 9 it tells of that by holding the watermark: for a lease, or for as long again as it was stalled.
+        let held_for = match now < self.silences.unreported_until {
+            true => (now - silent_since).min(self.silences.router_leaves_within).max(lease) * 5 / 4,
+            false => Duration::ZERO,
+        };
         self.silences
             .losses
-            .note(Time::ZERO + (began - Time::ZERO).saturating_sub(self.setup.config.timing.lease), now);
+            .note(Time::ZERO + (silent_since - Time::ZERO).saturating_sub(lease), now + held_for);
     }
 
-    /// When the router must have left the last switch that has gone.
-    pub fn losses_end(&self) -> Time {
+    /// When the router must have left the last switch that has gone, and taken up one that is back.
+    pub fn losses_end(&self, now: Time) -> Time {
         self.silences
             .losses
-            .spans
-            .iter()
+            .all(now + self.silences.router_leaves_within)
             .map(|it| it.ended)
             .fold(self.silences.forgotten_ones_left_at(), Time::max)
     }

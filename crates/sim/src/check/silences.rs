@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ferry_wire::config::TimingConfig;
 use ferry_wire::log::Record;
+use ferry_wire::table::RoutingTable;
 use ferry_wire::{NodeId, Time};
 
 use super::losses::{Loss, Losses};
@@ -42,6 +43,14 @@ struct Span {
 }
 
 impl Span {
+    /// Whether it can look like an unplugged switch to some worker. A switch that was only frozen answers all that came meanwhile,
+    /// but that says nothing of the time before a worker joined.
+    fn may_hide_loss(&self) -> bool {
+        !self.is_of_control
+            && !matches!(self.ends, End::Return(_))
+            && (!self.stops_switches || self.worker_joined_at > self.from)
+    }
+
     fn prolong(&self, time: Time, recovery: Duration) -> Time {
         if self.from <= time { time.max(self.to.max(self.backlog_until) + recovery) } else { time }
     }
@@ -128,15 +137,23 @@ impl Silences {
             self.changed_at = Some(now);
         } else if site.is_worker() {
             self.worker_joined_at = now;
-            // It cannot know for how long a switch that has been forgotten was silent before that.
-            if let Some(left_at) =
-                Some(self.forgotten_ones_left_at() + self.recovery).filter(|&it| it > now + self.recovery)
-            {
-                self.losses.note(now, left_at);
-            }
             self.spans.iter_mut().filter(|it| it.to > now).for_each(|span| span.worker_joined_at = now);
         }
         self.end(now, End::Return(site));
+    }
+
+    /// A worker that has not seen a switch go counts on the log to say when the router has left that.
+    pub fn follow_unlisted_route(&mut self, now: Time, record: &Record, table: &RoutingTable) {
+        let is_unseen = match record {
+            Record::Joined { node, .. } => matches!(node, NodeId::Worker(_)),
+            Record::Inherited { .. } => table.unlisted_route + 1 == table.version,
+            _ => table.unlisted_route == table.version && now - self.worker_joined_at < self.recovery,
+        };
+        if table.unlisted_route == 0 {
+            self.losses.end_unlisted_route(self.all_are_told_by(now + self.recovery / 4));
+        } else if is_unseen {
+            self.losses.note_unlisted_route(now, now + self.router_leaves_within + self.recovery);
+        }
     }
 
     pub fn end(&mut self, now: Time, by: End) {
@@ -197,7 +214,7 @@ impl Silences {
             let ended = match (is_death, span.is_forgotten) {
                 (true, true) => left_at,
                 (true, false) => left_at.min(span.to + self.recovery),
-                _ if span.from < self.unreported_until => heard_by(span.to).min(now),
+                _ if span.from < self.unreported_until || span.may_hide_loss() => heard_by(span.to).min(now),
                 _ => return None,
             };
             Some(Loss { began: self.unheard_since(span.from), ended })

@@ -4,6 +4,7 @@
 //! so that every fault meets traffic, and no fault outlasts the hold time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use ferry_wire::{NodeId, SwitchId, Time};
 
@@ -21,14 +22,24 @@ pub struct Router {
     failing: BTreeMap<SwitchId, (Time, Time)>,
     /// No router has had a route to any other.
     ever_ready: BTreeSet<SwitchId>,
-    /// When each began its life, and when each switch last got a packet while the log listed it.
-    pub(super) started_at: BTreeMap<SwitchId, Time>,
-    listed_at: BTreeMap<SwitchId, Time>,
     /// When each last got a packet while it was ready.
     used_at: BTreeMap<SwitchId, Time>,
+    /// Since when each has passed its health check without a break, unless it has been a route from the tier's start.
+    passing_since: BTreeMap<SwitchId, Option<Time>>,
+    first_ready_at: Option<Time>,
 }
 
 impl Router {
+    /// For how long the one of these switches has been ready that has been so for longest.
+    fn ready_for(&mut self, now: Time, ready: &[SwitchId]) -> Option<Duration> {
+        self.passing_since.retain(|id, _| ready.contains(id));
+        for &id in ready {
+            let is_first = now - *self.first_ready_at.get_or_insert(now) < crate::ms(100);
+            self.passing_since.entry(id).or_insert((!is_first).then_some(now));
+        }
+        self.passing_since.values().map(|since| since.map_or(Duration::MAX, |it| now - it)).max()
+    }
+
     pub fn note_readiness(&mut self, id: SwitchId, is_ready: bool) {
         self.ever_ready.extend(is_ready.then_some(id));
         _ = if is_ready { self.ready.insert(id) } else { self.ready.remove(&id) };
@@ -46,8 +57,9 @@ impl World {
     }
 
     pub(super) fn check_health(&mut self) {
-        let has_ready_switch = self.router.ready.iter().any(|&id| self.is_ready(id));
-        self.checker.follow_router(self.now, has_ready_switch);
+        let ready = Vec::from_iter(self.router.ready.iter().copied().filter(|&id| self.is_ready(id)));
+        let ready_for = self.router.ready_for(self.now, &ready);
+        self.checker.follow_router(self.now, ready_for);
         if !self.has_router() {
             return;
         }
@@ -70,13 +82,12 @@ impl World {
         let routed = self.next_switch(sent);
         if let Some(Sent { switch, .. }) = routed.filter(|it| self.is_ready(it.switch)) {
             self.router.used_at.insert(switch, self.now);
-            self.checker.routed(self.now);
         }
         let hold_time = self.setup.config.timing.router_hold_time * 9 / 10;
         let keeps_to_hold_time = self.has_router()
             && routed.is_none_or(|it| self.router.ever_ready.contains(&it.switch))
             || self.router.used_at.get(&sent.switch).is_some_and(|&at| self.now - at < hold_time);
-        if keeps_to_hold_time && routed.is_none_or(|it| self.is_remembered(it.switch)) {
+        if keeps_to_hold_time {
             self.say(
                 Detail::Packets,
                 format_args!("a host sends {sent:?}, by way of {:?}", routed.map(|it| it.switch)),
@@ -84,19 +95,6 @@ impl World {
             self.checker.sent(self.now, &sent);
         }
         routed
-    }
-
-    /// Only the other switches remember one that was forgotten: see journal/bugs/forgotten-by-all.md.
-    fn is_remembered(&mut self, id: SwitchId) -> bool {
-        if self.checker.lists(id) {
-            self.router.listed_at.insert(id, self.now);
-            return true;
-        }
-        let listed_at = self.router.listed_at.get(&id).copied().unwrap_or(Time::ZERO);
-        self.router
-            .started_at
-            .iter()
-            .any(|(&other, &at)| at < listed_at && other != id && self.is_ready(other))
     }
 
     fn next_switch(&self, sent: Sent) -> Option<Sent> {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::{Ailment, Harm};
+use ferry_sim::fault::Harm;
 use ferry_sim::traffic::{CLIENT, Class};
 use ferry_sim::{Detail, Dice, Setup, Stop, World, ms, operator};
 use ferry_wire::api::Goal;
@@ -43,12 +43,23 @@ fn is_kept_for_one_timeout(script: &mut Script, flow: usize) {
     script.end();
 }
 
+/// Some switch has just become ready. The router may take its hold time to use it, whatever packets come meanwhile.
+#[track_caller]
+fn is_kept_until_the_router_must_be_back(script: &mut Script, flow: usize) {
+    script.world.traffic.switches = vec![SwitchId(1)];
+    let other = script.world.traffic.open(SlotId(0), true, false);
+    assert_eq!(flows(script.wait(ms(31_700))), 2, "it ended while its packets were lost");
+    [flow, other].into_iter().for_each(|it| script.world.traffic.talk_through(it, CLIENT, SwitchId(1)));
+    assert_eq!(flows(script.wait(s(5))), 0);
+    script.end();
+}
+
 #[test]
 fn a_flow_outlasts_a_time_in_which_no_switch_is_ready() {
     let script = &mut quiet();
     let flow = open(script);
     script.now(&SWITCHES, cut(&[COORDINATORS, [A, B, C]].concat()), s(15)).wait(s(15));
-    is_kept_for_one_timeout(until_ready(script), flow);
+    is_kept_until_the_router_must_be_back(until_ready(script), flow);
 }
 
 #[test]
@@ -56,18 +67,34 @@ fn or_in_which_all_are_dead_or_frozen_for_longer_than_the_routers_hold_time() {
     for harm in [Harm::Crash, Harm::Freeze] {
         let script = &mut quiet();
         let flow = open(script);
-        is_kept_for_one_timeout(until_ready(script.now(&SWITCHES, harm, s(50)).wait(s(50))), flow);
+        let script = until_ready(script.now(&SWITCHES, harm, s(50)).wait(s(50)));
+        is_kept_until_the_router_must_be_back(script, flow);
     }
 }
 
+/// Some switch is ready throughout. One has just come back as the others have SIGTERM.
 #[test]
-fn and_the_time_that_the_router_then_takes_to_use_them_again() {
+fn or_in_which_the_router_may_have_left_the_old_switches_before_it_takes_up_a_new_one() {
     let script = &mut quiet();
+    until_ready(script.now(&SWITCHES[1..2], Harm::Crash, ms(100)).wait(ms(500))).wait(s(6));
     let flow = open(script);
-    // An answer to a ping would show that the router has a route.
-    script.world.afflict(0, Ailment::Mute, s(60));
-    until_ready(script.now(&SWITCHES, Harm::Crash, s(5)).wait(s(5)));
-    is_kept_for_one_timeout(script.wait(s(20)), flow);
+    [0, 2].into_iter().for_each(|id| stop(script, id, None));
+    assert_eq!(flows(script.wait(s(24))), 1, "it ended while its packets were lost");
+    script.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+    assert_eq!(flows(script.wait(s(8))), 0);
+}
+
+/// It drops nothing itself, and comes back as the same process.
+#[test]
+fn and_a_time_in_which_a_switchs_host_is_unplugged_or_paused() {
+    for harm in [cut(&[COORDINATORS, [A, B, C]].concat()), Harm::Pause] {
+        let script = &mut quiet();
+        let flow = open(script);
+        if matches!(harm, Harm::Pause) {
+            script.now(&SWITCHES[..1], cut(&[A, B, C]), s(4));
+        }
+        is_kept_for_one_timeout(script.now(&SWITCHES[..1], harm, s(4)).wait(s(4)), flow);
+    }
 }
 
 #[test]
@@ -133,6 +160,17 @@ fn an_idle_switch_that_has_had_sigterm_serves_for_the_routers_hold_time() {
 }
 
 #[test]
+fn one_that_stands_still_until_after_that_delivers_what_came_in_time() {
+    let script = &mut quiet();
+    let flow = script.world.traffic.open(SlotId(0), true, true);
+    stop(script.wait(ms(10)), 0, None);
+    script.wait(s(28)).now(&SWITCHES[..1], Harm::Freeze, s(6)).wait(s(1));
+    script.world.traffic.talk_through(flow, CLIENT, SwitchId(0));
+    let before = script.counter(A, "packets_total");
+    assert!(script.wait(s(6)).counter(A, "packets_total") > before, "it was dropped");
+}
+
+#[test]
 fn one_whose_drain_is_cut_short_has_flows_kept_until_then() {
     let script = &mut quiet();
     let flow = open(script);
@@ -175,25 +213,84 @@ fn to_forget_a_switch_ends_no_quarantine_early() {
     }
 }
 
-// Known issue: journal/bugs/forgotten-by-all.md
 #[test]
-#[should_panic(expected = "it ended while its packets were lost")]
 fn a_forgotten_switch_is_allowed_for_though_every_other_node_has_restarted_since() {
     let script = &mut quiet();
     script.now(&SWITCHES[..1], Harm::Crash, FOR_GOOD).wait(s(3)).forget(0).wait(s(1));
     script.now(&SWITCHES[1..], Harm::Crash, ms(10)).wait(s(1)).now(&[A, B, C], Harm::Crash, ms(10));
     script.wait(s(10)).world.traffic.switches = vec![SwitchId(1)];
-    open(script);
-    assert_eq!(flows(script.wait(s(5))), 1, "it ended while its packets were lost");
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(1500)).world.traffic.talk(flow, CLIENT);
+    assert_eq!(flows(script.wait(s(18))), 1, "it ended while its packets were lost");
+}
+
+#[test]
+fn so_is_one_that_stopped_before_the_router_had_left_it_by_a_worker_that_has_started_since() {
+    let script = &mut quiet();
+    script.world.terminate_switch(SwitchId(0), Stop { routed_around_after: ms(10), restart_after: None });
+    script.wait(s(3)).now(&[A, B, C], Harm::Crash, ms(10)).wait(s(10)).world.traffic.switches =
+        vec![SwitchId(1)];
+    let flow = script.world.traffic.open(SlotId(0), true, false);
+    script.wait(ms(1500)).world.traffic.talk(flow, CLIENT);
+    assert_eq!(flows(script.wait(s(15))), 1, "it ended while its packets were lost");
+    assert_eq!((flows(script.wait(s(15))), script.world.cluster().table.unlisted_route), (0, 0));
+}
+
+#[test]
+fn a_flow_outlasts_a_time_in_which_the_table_lists_no_switch() {
+    let script = &mut quiet();
+    let flow = open(script);
+    for id in 0..3 {
+        let stop = Stop { routed_around_after: ms(10), restart_after: Some(s(15)) };
+        script.world.terminate_switch_within(SwitchId(id), stop, None);
+    }
+    assert_eq!(script.wait(s(45)).world.cluster().table.switches().count(), 0);
+    is_kept_until_the_router_must_be_back(until_ready(script), flow);
+}
+
+/// The source cannot say since when the router may have left that switch, for it has heard no switch for a while.
+#[test]
+fn a_worker_that_starts_beside_a_dead_switch_keeps_the_flows_that_its_source_has_kept_for_that() {
+    let script = &mut quiet();
+    let flow = open(script);
+    script.now(&SWITCHES[..1], Harm::Crash, s(24)).wait(s(12)).now(&[A], cut(&SWITCHES), s(3)).wait(s(4));
+    script.now(&[B, C], Harm::Crash, ms(10)).wait(s(2)).begin(Goal::Drain(InstanceId(0))).wait(s(6));
+    assert_ne!(script.servers(0), [A]);
+    is_kept_for_one_timeout(script, flow);
+}
+
+fn in_format_9() -> Script {
+    let mut world = World::new(Setup::plain(1), Dice::new(0), Detail::Steps);
+    world.found_in_format(9);
+    operator::start(&mut world, 1).unwrap();
+    let mut script = Script { world, stream: None };
+    script.wait(s(1));
+    script
 }
 
 /// There a switch cannot say that it has lost nothing.
 #[test]
 fn in_format_9_any_long_silence_counts_as_a_loss() {
-    let mut world = World::new(Setup::plain(1), Dice::new(0), Detail::Steps);
-    world.found_in_format(9);
-    operator::start(&mut world, 1).unwrap();
-    let script = &mut Script { world, stream: None };
-    let flow = open(script.wait(s(1)));
+    let script = &mut in_format_9();
+    let flow = open(script);
     is_kept_for_one_timeout(script.now(&SWITCHES[..1], Harm::Freeze, s(8)).wait(s(8)), flow);
+}
+
+/// Freezes a switch for so long, and has its socket drop a packet of this flow at the end.
+fn overflow(script: &mut Script, flow: usize, lasts: Duration) -> &mut Script {
+    let other = script.world.traffic.open(SlotId(0), true, true);
+    script.wait(ms(10)).now(&SWITCHES[..1], Harm::Freeze, lasts);
+    (0..4096).for_each(|_| script.world.traffic.talk_through(other, CLIENT, SwitchId(0)));
+    script.wait(lasts - ms(10)).world.traffic.talk_through(flow, CLIENT, SwitchId(0));
+    script.wait(ms(10))
+}
+
+#[test]
+fn and_so_does_a_drop_in_a_stall_that_is_much_shorter_than_a_lease() {
+    let script = &mut in_format_9();
+    let flow = open(script);
+    overflow(script.wait(ms(1400)), flow, ms(300));
+    assert_eq!(flows(script.wait(ms(1700))), 2, "it ended while its packets were lost");
+    script.world.traffic.talk_through(flow, CLIENT, SwitchId(1));
+    assert_eq!(flows(script.wait(s(7))), 1);
 }

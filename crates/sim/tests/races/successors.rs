@@ -1458,31 +1458,33 @@ fn a_switch_that_has_missed_a_flip_and_a_death_and_the_successors_word_asks_too(
     script.end();
 }
 
-/// B inherits the slot, and has never read switch 2's clock. A UDP client comes by that switch just after the
+/// B inherits the slot, and has never read the clock of switch 2, which has just joined. A UDP client comes by that switch just after the
 /// quarantine, while the switch is frozen, so many times running. Returns the checker's objections, for every point of the
 /// freeze at which B may ask, and of the switch's tick at which the client may come.
 fn come_after_a_quarantine_by_a_stalled_switch(stalls: usize) -> Vec<Violation> {
     const STALL: Duration = ms(495);
     let run = |frozen_for: Duration, phase: Duration| {
-        let mut setup = Setup { threads: vec![1; 2], ..Setup::plain(1) };
-        setup.config.timeouts.udp = ms(600);
+        let mut setup = Setup { threads: vec![1; 2], idle_switches: 2..3, ..Setup::plain(1) };
+        (setup.config.timeouts.udp, setup.config.switches) = (ms(600), 2);
         let mut script = Script::silent(setup, 0);
-        script.wait(s(1) + phase).now(&[switch(2)], Harm::Crash, ms(100));
-        script.now(&[B], mute(&[switch(2)], Severs::Datagrams), FOR_GOOD);
-        script.wait(s(1) - phase).now(&[A], Harm::Crash, FOR_GOOD);
+        script.wait(s(2)).now(&[A], Harm::Crash, FOR_GOOD);
         while script.servers(0) != [B] {
             script.wait(ms(1));
         }
-        script.wait(ms(1140) - frozen_for).world.heal(A.node());
+        script.now(&[B], mute(&[switch(2)], Severs::Datagrams), FOR_GOOD);
+        script.wait(ms(400) + phase).world.add_switch(SwitchId(2));
+        script.wait(ms(740) - phase - frozen_for).world.heal(A.node());
         script.now(&[switch(2)], Harm::Freeze, STALL).wait(frozen_for);
         script.world.traffic.switches = vec![SwitchId(2)];
-        script.world.traffic.open(SlotId(0), true, false);
+        let flow = script.world.traffic.open(SlotId(0), true, false);
         script.world.checker.allow_for_no_silence();
         script.wait(STALL - frozen_for + us(1));
         if stalls > 1 {
             script.now(&[switch(2)], Harm::Freeze, STALL).world.checker.allow_for_no_silence();
         }
-        script.run_on(s(2))
+        let violations = script.run_on(s(2));
+        assert!(script.world.traffic.is_answered(flow), "after {frozen_for:?}: {violations:?}");
+        violations
     };
     (0..10).flat_map(|point| [0, 45, 90].map(|phase| run(ms(50) * point, ms(phase)))).flatten().collect()
 }

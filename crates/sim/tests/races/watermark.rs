@@ -281,9 +281,10 @@ fn after_the_last_voter_has_recovered(disk_hangs: bool) -> Script {
     }
     script.world.terminate_switch(SwitchId(0), stop);
     while script.wait(ms(1)).world.cluster().table.next_voters.is_none() {}
-    script.wait(ms(20)).now(&[switch(0), A], cut(&[&COORDINATORS[..], &[switch(1), B, C]].concat()), s(16));
+    script.wait(ms(20)).now(&[switch(0), A], cut(&[&COORDINATORS[..], &[switch(1), B, C]].concat()), s(52));
     script.wait(s(2)).world.add_switch(SwitchId(1));
-    script.wait(s(3)).now(&[switch(0)], Harm::Crash, ms(1)).wait(s(4));
+    // Until the router must have taken that switch up again, flows are kept in any case.
+    script.wait(s(3)).now(&[switch(0)], Harm::Crash, ms(1)).wait(s(40));
     script.world.traffic.switches = vec![SwitchId(0)];
     let flow = script.world.traffic.open(SlotId(0), true, false);
     assert!(script.wait(ms(1)).servers(0) == [A]);

@@ -1,5 +1,5 @@
-//! Logs when a failover's hold-downs have ended, and those of a fenced worker that has stopped since. A worker that joins later
-//! cannot date either, and would take it to be recent.
+//! Logs when a failover's hold-downs have ended, and those of a fenced worker that has stopped since, and when the router must have
+//! left a switch that is no longer listed. A worker that joins later cannot date any of these, and would take it to be recent.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -22,11 +22,24 @@ pub struct Aging {
     awaited: Option<Epoch>,
     /// When this leader first saw each version in which a fenced worker had stopped.
     stops: BTreeMap<Version, Time>,
+    /// The same for the table's latest unlisted route.
+    route: (Version, Time),
 }
 
 impl Aging {
     pub fn decide(&mut self, now: Time, table: &RoutingTable) -> Option<Record> {
-        self.age_stops(now, table).or_else(|| self.age_failovers(now, table))
+        self.age_stops(now, table)
+            .or_else(|| self.age_route(now, table))
+            .or_else(|| self.age_failovers(now, table))
+    }
+
+    fn age_route(&mut self, now: Time, table: &RoutingTable) -> Option<Record> {
+        if self.route.0 != table.unlisted_route {
+            self.route = (table.unlisted_route, now);
+        }
+        let (version, seen_at) = self.route;
+        (version > 0 && now - seen_at >= table.config.timing.router_leaves_within())
+            .then_some(Record::RouterLeft(version))
     }
 
     fn age_stops(&mut self, now: Time, table: &RoutingTable) -> Option<Record> {

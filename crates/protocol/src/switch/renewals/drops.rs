@@ -9,18 +9,27 @@ use crate::timing::Timing;
 pub struct Drops {
     /// The latest of packets that may have been for any worker,
     of_all: Dropped,
+    /// the extent of those since [`Self::take_of_all`],
+    untaken: Option<Dropped>,
     /// the latest on each link,
     by_link: Vec<Dropped>,
     /// and the latest of those.
     of_any_link: Dropped,
-    /// While it is ready: since when it has been, without standing still, and when the router first showed that it knows.
-    ready: Option<(Time, Option<Time>)>,
+    /// While it is ready, since when it has been without standing still.
+    ready_since: Option<Time>,
+    /// It has been in the tier since before that could take a packet, and has not been out of service since.
+    pub is_first_route: bool,
 }
 
 impl Drops {
     /// Packets that came from `since` until now may have been dropped.
     pub fn note(&mut self, now: Time, since: Time) {
         self.of_all = Dropped { since, at: now };
+        self.untaken = Some(Dropped { since: self.untaken.map_or(since, |it| it.since.min(since)), at: now });
+    }
+
+    pub fn take_of_all(&mut self) -> Option<Dropped> {
+        self.untaken.take()
     }
 
     /// The same for one link, whose `oldest` packet has waited since then.
@@ -43,25 +52,21 @@ impl Drops {
     }
 
     pub fn note_readiness(&mut self, now: Time, is_ready: bool) {
-        self.ready = is_ready.then(|| self.ready.unwrap_or((now, None)));
+        self.is_first_route &= is_ready || self.ready_since.is_none();
+        self.ready_since = is_ready.then(|| self.ready_since.unwrap_or(now));
     }
 
     /// It may have failed its health checks until now.
     pub fn note_stall(&mut self, now: Time) {
-        self.ready = self.ready.map(|_| (now, None));
-    }
-
-    pub fn note_arrival(&mut self, at: Time) {
-        if let Some((since, used_since @ None)) = &mut self.ready
-            && at > *since
-        {
-            *used_since = Some(at);
+        if self.ready_since.is_some() {
+            (self.ready_since, self.is_first_route) = (Some(now), false);
         }
     }
 
-    /// Since when it has been ready, and in use. A router that has nothing to send has as long to take up a route as to leave one.
-    pub fn ready_and_used_since(&self, now: Time, timing: &Timing) -> (Time, Option<Time>) {
-        let (ready_since, used_since) = self.ready.unwrap_or((now, None));
-        (ready_since, used_since.or(Some(ready_since + timing.router_leaves_within).filter(|&at| at <= now)))
+    /// A router has as long to take up a route as to leave one, and a packet from one router says nothing of the others. But
+    /// no flow can have depended on a router before its first route.
+    pub fn used_from(&self, now: Time, timing: &Timing) -> Time {
+        let ready_since = self.ready_since.unwrap_or(now);
+        if self.is_first_route { ready_since } else { ready_since + timing.router_leaves_within }
     }
 }

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use ferry_wire::config::Connectionless;
 use ferry_wire::removal::hand_over::HandOver;
 use ferry_wire::roster::{Roster, SwitchSet};
 use ferry_wire::table::{RoutingTable, Version};
-use ferry_wire::voters::Vote;
+use ferry_wire::voters::{Vote, Voters};
 use ferry_wire::{Owner, Time, WorkerId};
 
 use super::drops::Drops;
+use super::held_watermark::HeldWatermark;
 use crate::readiness::gossip::LatelyReady;
 
 #[derive(Default)]
@@ -29,10 +31,9 @@ pub struct Renewals {
     pub drops: Drops,
     /// Once it is leaving, when the router must have left it.
     pub routed_until: Option<Time>,
-    /// See [`Continuity`](ferry_wire::datagram::Continuity).
-    pub forgot: Option<(Version, Time)>,
-    /// Whether the active format has room for those three.
-    pub(super) tells_of_drops: bool,
+    /// The timeouts while format 9 is active, which has no room for those two.
+    pub(super) in_format_9: Option<Connectionless>,
+    pub(super) held_watermark: HeldWatermark,
     /// Until then it revives no lease that has lapsed.
     pub revives_from: Time,
     /// Since its last report it has declined to revive a lease, while it had heard no leader.
@@ -57,5 +58,6 @@ pub(super) struct Grant {
 impl Renewals {
     pub fn follow(&mut self, table: &RoutingTable) {
         self.roster = Roster::of(table);
+        self.drops.is_first_route |= table.voters == Voters::default();
     }
 }

@@ -1,0 +1,20 @@
++++
+status = "mended"
++++
+
+# unplugged-switch: a switch whose host had lost its link came back, and said that it had dropped nothing
+
+## How it showed
+In an independent test, one switch's link was down for 7 s. With the default settings, 150 of 200 DNS sockets got other ports with no error. None did when that switch was killed for as long.
+
+## Cause
+The packets were lost on the wire, and the same process went on. A silence that ended so counted as no loss.
+
+## Fix
+It is a loss unless the switch answers the worker's requests of that time, as a frozen one does when it wakes. One missing request is allowed for, so a link that is down for under 1.5 s may still pass for ordinary loss on the network.
+
+## Cost
+A worker cannot tell an unplugged switch from a cut between the two, or from a stall of its own. After any of those that lasts over a second, its idle flows and quarantines last for one more timeout.
+
+## Tests
+- `and_a_time_in_which_a_switchs_host_is_unplugged_or_paused` in `crates/sim/tests/races/lost_packets.rs`
