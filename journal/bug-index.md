@@ -259,6 +259,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [move-burst](bugs/move-burst.md) (**open**): a move's own burst overflows a short queue between nodes
 - [one-way-narrow](bugs/one-way-narrow.md): no slot moves to an instance whose way back is narrow
 - [reordered-link](bugs/reordered-link.md) (**requirement**): a network that reorders choked a busy link
+- [rollback-remap](bugs/rollback-remap.md): in format 9, nobody was told of a switch's drops
 - [slow-copy](bugs/slow-copy.md): a full, busy slot does not leave a slow host that is to exit
 - [slow-link](bugs/slow-link.md): a full link from a switch to one instance delays the switch's packets for all the others
 - [unauthenticated-envelope](bugs/unauthenticated-envelope.md): a forged piece spoils a switch's datagram to an instance
@@ -295,10 +296,12 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [hairpin-late-answer](bugs/hairpin-late-answer.md): a late DNS answer passed in another VIP's name, and reached another tenant
 - [hairpin-listener](bugs/hairpin-listener.md): a tenant that listened to one of the tier's own VIPs was never told of a death
 - [hairpin-stream](bugs/hairpin-stream.md): A backend's stream to one tenant reached the next tenant that called the same VIP
+- [hairpin-waits](bugs/hairpin-waits.md): a hairpinned flow timed out while its packets waited for another worker
 - [half-close](bugs/half-close.md): a half-closed connection died after four idle minutes
 - [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answered forged TCP segments with no limit
+- [kept-at-quota](bugs/kept-at-quota.md): a live flow that was kept for a loss was refused at a quota, and `ferry flow` denied it
 - [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
-- [losses-use-up-ports](bugs/losses-use-up-ports.md) (**open**): flows that are kept for losses give way too late
+- [losses-use-up-ports](bugs/losses-use-up-ports.md): under endless short losses, ports were barred twice over, and all at once
 - [lost-refusal](bugs/lost-refusal.md) (**limit**): a client that gets none of its errors is remapped unawares
 - [martian-error](bugs/martian-error.md): an ICMP error from a martian address reached tenants
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
@@ -308,6 +311,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [renumbered-hairpin-listener](bugs/renumbered-hairpin-listener.md) (**open**): a tenant that listens to a VIP under another port is not told of a death
 - [renumbered-listener](bugs/renumbered-listener.md): a listener whose backend was shown another port was never told of a death
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
+- [restored-guard](bugs/restored-guard.md) (**open**): a restored tier guards a former VIP's stream for one timeout
 - [retired-addresses-slow](bugs/retired-addresses-slow.md): a large pool with many retired addresses makes new flows expensive
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
 - [returned-switch-holds-dns](bugs/returned-switch-holds-dns.md): a switch that came back kept lookups out for UDP's timeout
@@ -355,7 +359,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [neighbour-churn](bugs/neighbour-churn.md): unrelated neighbour entries starve every path
 - [neighbours-closed-port](bugs/neighbours-closed-port.md): one tenant's closed port refused another tenant's clients
 - [neighbours-mtu](bugs/neighbours-mtu.md): one tenant's machine set the MTU for every tenant on its hypervisor
-- [neighbours-orphans](bugs/neighbours-orphans.md) (**open**): after a failover, one tenant's orphan keeps a client from another tenant's backend
+- [neighbours-orphans](bugs/neighbours-orphans.md): after a failover, one tenant's orphan kept a client from another tenant's backend
 - [new-next-hops](bugs/new-next-hops.md): thousands of new next hops stopped a worker's packets
 - [no-descriptors](bugs/no-descriptors.md): a worker that is out of descriptors drops accepted packets, and anybody can bring that about
 - [oversize-bundle](bugs/oversize-bundle.md): edge bundles exceed the path's MTU
@@ -478,7 +482,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [real-dns-after-failover](bugs/real-dns-after-failover.md): After a failover, some real DNS and NTP is refused for as long as other UDP
 - [refused-too-long](bugs/refused-too-long.md) (**open**): some simulated runs refuse new flows for longer than the quarantine
 - [second-answer](bugs/second-answer.md): a very late second answer to a query could reach another client
-- [shared-refusal-notes](bugs/shared-refusal-notes.md) (**open**): one flood can use up a successor's notes of whom it has refused
+- [shared-refusal-notes](bugs/shared-refusal-notes.md): one flood could use up a successor's notes of whom it has refused
 - [stalled-stream](bugs/stalled-stream.md): after a switch has stalled, a server's stream reaches another tenant
 - [stray-after-move](bugs/stray-after-move.md): Long after a failover, a stray that followed a move barred its server
 - [stream-after-query](bugs/stream-after-query.md): a server that streamed after a lookup had ended reached the port's next tenant
@@ -624,7 +628,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [long-wait-remap](bugs/long-wait-remap.md): a UDP flow whose packets wait through a long fault comes back on another port
 - [outlived-switch](bugs/outlived-switch.md): a packet that outlives its switch opens its ended flow afresh
 - [pause-behind-slow-link](bugs/pause-behind-slow-link.md): a worker misses its own pause when its switches' answers are slow
-- [short-guards](bugs/short-guards.md) (**open**): what is left of a successor's shorter guard
+- [short-guards](bugs/short-guards.md): after a failover and a second event, a paused stream was guarded for one timeout and not two
 - [silent-switch](bugs/silent-switch.md): the tier has to guess what a silent switch has been sent
 - [slow-link-doubt](bugs/slow-link-doubt.md): behind a slow link, ever more replies were refused as doubtful
 - [udp-refused-with-no-leader](bugs/udp-refused-with-no-leader.md) (**open**): beside a dead switch and a dead instance, a tier with no leader refuses new UDP
@@ -725,12 +729,14 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
 - [evening-less-steady](bugs/evening-less-steady.md) (**open**): the main job may have become less steady
 - [forget-ends-quarantine](bugs/forget-ends-quarantine.md): to forget a dead switch let a dead owner's flows be remapped
-- [forgotten-by-all](bugs/forgotten-by-all.md) (**open**): only running nodes remember that a switch was forgotten
+- [forgotten-by-all](bugs/forgotten-by-all.md): only running nodes remembered that a switch had gone
 - [former-backends-freeze](bugs/former-backends-freeze.md): one change of backends froze every node for seconds
 - [former-backends-overflowed](bugs/former-backends-overflowed.md) (**open**): a tier that lost count of its former backends never trusts a backend again
+- [frozen-leaver](bugs/frozen-leaver.md): a switch that stood still after its SIGTERM dropped packets that had come in time
 - [frozen-scheduler](bugs/frozen-scheduler.md): threads stayed pinned while their scheduler was frozen or exiting
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
+- [late-spare](bugs/late-spare.md): a new worker took a dead switch's silence to be shorter than it was
 - [many-forwards-removed](bugs/many-forwards-removed.md): once 2,049 forwards had been removed, every failover barred UDP at every VIP
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [old-snapshots](bugs/old-snapshots.md): an old copy of the log had an old count of deaths
@@ -738,13 +744,14 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rack-collapse](bugs/rack-collapse.md) (**open**): with no scheduler, a failover leaves a standing overload
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
-- [rollback-remap](bugs/rollback-remap.md) (**open**): an old instance is not told of a new switch's losses
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
+- [slow-take-up](bugs/slow-take-up.md): the router was taken to have a route before it must have had one
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
 - [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
 - [stopped-switch-routed](bugs/stopped-switch-routed.md): flows ended if the router kept sending to a switch that had stopped
 - [stretched-round](bugs/stretched-round.md): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
+- [unplugged-switch](bugs/unplugged-switch.md): a switch whose host had lost its link came back, and said that it had dropped nothing
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
 - [woken-lost-log](bugs/woken-lost-log.md): a restored tier gave out the ports of an owner that was only paused
