@@ -97,20 +97,21 @@ impl Client {
 
     /// Returns the host's tick.
     pub fn begin_turn(&mut self, now: Time) -> Duration {
-        if now >= self.check_at {
+        let is_check_due = now >= self.check_at;
+        if is_check_due {
             (self.check_at, self.missed_calls) =
                 (now + CHECK_EVERY, self.missed_calls.min(MOST_MISSED_CALLS - 1));
             self.check();
         }
         let Some(Joined { page, lapsed_pin, .. }) = &mut self.joined else { return Duration::ZERO };
         // A scheduler that is frozen, or slow to exit, may have left two busy threads on one core.
-        if page.has_pin_lapsed(now) {
-            if lapsed_pin.is_none() {
-                *lapsed_pin = Cores::allowed().ok();
-                self.own_cores.confine(THIS_THREAD).ok();
-            }
-        } else if let Some(pin) = lapsed_pin.take() {
-            pin.confine(THIS_THREAD).ok();
+        // As it wakes, it may pin the thread anew before the page says that it runs, and may then stand still again.
+        let has_lapsed = page.has_pin_lapsed(now);
+        if has_lapsed != lapsed_pin.is_some() || has_lapsed && is_check_due {
+            let pin = Cores::allowed().ok().filter(|it| *it != self.own_cores).or(lapsed_pin.take());
+            let pin = pin.unwrap_or_else(|| self.own_cores.clone());
+            if has_lapsed { &self.own_cores } else { &pin }.confine(THIS_THREAD).ok();
+            *lapsed_pin = has_lapsed.then_some(pin);
         }
         // The turn of a thread with no traffic keeps no core polling.
         if page.turn().due() < Turn::NONE.due() {

@@ -120,5 +120,12 @@ fn a_thread_has_its_own_cores_for_as_long_as_its_scheduler_stands_still() {
         client.begin_turn(began + Duration::from_millis(ms));
         Cores::allowed().unwrap()
     };
-    assert_eq!([cores_at(100, 0), cores_at(240, 0), cores_at(900, 890)], [pin.clone(), own, pin]);
+    assert_eq!([cores_at(100, 0), cores_at(240, 0), cores_at(900, 890)], [pin.clone(), own.clone(), pin]);
+    // It wakes, pins the thread elsewhere, and stands still again. Or it then goes on.
+    let new_pin = own.deal(1);
+    for (ms, renewed_ms, expected) in [(1500, 890, &own), (2000, 1990, &new_pin)] {
+        cores_at(ms - 260, 890);
+        new_pin.confine(THIS_THREAD).unwrap();
+        assert_eq!(cores_at(ms, renewed_ms), *expected, "at {ms} ms");
+    }
 }
