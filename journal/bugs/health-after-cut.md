@@ -25,5 +25,12 @@ The case that found [backlog-health](backlog-health.md) cuts both instances off 
 Not traced. A check has no result if its worker sees a packet that has waited long. That does not cover a check whose answer is late beyond the tier, as when the next hop itself is working off the backlog.
 The case's next hop shared the tier's cores, so that is the likeliest cause, and then the backends really were slow. The runs recorded no times of answers.
 
+## Fix
+That cause is mended. A check that times out after a backlog is made again, for as long as the backlog had waited, as is [one whose answer may have been shed](shed-checks.md).
+The entry stays open because the cause was inferred, and the case has not been run since.
+
+## Cost
+For as long again as an outage lasted, a silent backend is taken out after about 33 intervals, and not 3.
+
 ## Tests
-None is small enough. The case is `record/backlog-health` among the cases of earlier bugs, and takes 90 s.
+`nor_while_it_may_be_behind_that_backlog_beyond_the_tier` in `crates/protocol/tests/rules/health.rs` shows the mended cause. No test of the whole is small enough: it takes 90 s on a host that is short of cores.

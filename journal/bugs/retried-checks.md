@@ -1,21 +1,23 @@
 +++
-status = "open"
-severity = "low"
-harm = "wrong answer"
-summary = "Health checks that are repeated during an overload can fail together, or be dropped by each change of configuration."
-breaks = ["D17"]
-when = "The tier sheds packets, so that checks are repeated. Then either the shedding ends while a backend is silent for one interval, or the configuration changes at least every 30 intervals."
-effect = "One silent interval counts as three failures, and takes the backend out. Or a dead backend stays in for as long as the overload and the changes go on."
-remedy = "End the overload."
+status = "mended"
 +++
 
-# retried-checks: repeated health checks are counted wrongly
+# retried-checks: repeated health checks were counted wrongly
 
 ## How it showed
-By reading, in an independent check of the fix of [shed-checks](shed-checks.md). It has not been seen on real processes.
+By reading, in an independent check of the fix of [shed-checks](shed-checks.md). It was not seen on real processes.
 
 ## Cause
-In `crates/protocol/src/worker/vips.rs`, up to 30 repeats for one backend may wait, and all report in the same interval once the loss ends. A repeat is dropped if the configuration has changed since its check began.
+Each round's check was repeated by itself, so up to 30 could be under way for one backend. Once the loss ended they all reported in the same interval, and one silent interval counted as three failures. So did one moment of resets.
+A repeat was also dropped if anything in the configuration had changed since its check began, which kept a dead backend in for as long as the changes went on.
+
+## Fix
+A repeat reports only a pass, or its thirtieth timeout. So each round gives at most one failure in its own interval, and one more that stands for 30 silent intervals.
+A check is repeated for as long as the configuration has that very check.
+
+## Cost
+A silent backend goes on being sent repeats for up to 30 intervals after a loss has ended. While packets are lost, a backend that resets is found only by first attempts, and so later in proportion to the loss.
 
 ## Tests
-None has been written.
+- `the_checks_that_were_made_again_do_not_fail_together_when_the_shedding_ends` in `crates/protocol/tests/rules/health.rs`
+- `a_check_whose_answer_may_have_been_shed_is_made_again_but_not_for_ever` in `crates/protocol/tests/rules/health.rs`

@@ -21,8 +21,7 @@ use self::state::{Check, Ends};
 use super::health_check::Connection;
 use super::{Handler, State};
 
-/// In one step a worker begins so many checks. Each costs about as many hashes as the tier has workers.
-const CHECKS_PER_STEP: usize = 16;
+/// How often a worker begins a few checks.
 const STEP_EVERY: Duration = Duration::from_micros(250);
 /// A check's request may be sent so many times before the check times out.
 const TRIES: u32 = 4;
@@ -49,10 +48,9 @@ impl Handler<'_> {
             self.time_out_check(ends);
         }
         self.state.vips.retransmit(now, self.membership.table().config.timing.health_interval / TRIES);
-        if now >= self.state.vips.step_at && !self.state.vips.ordered.is_empty() {
+        if now >= self.state.vips.step_at && self.state.vips.has_orders() {
             self.state.vips.step_at = now + STEP_EVERY;
-            let left = self.state.vips.ordered.len().saturating_sub(CHECKS_PER_STEP);
-            self.state.vips.ordered.split_off(left).into_iter().for_each(|order| self.begin_check(order));
+            self.state.vips.take_step().into_iter().for_each(|order| self.begin_check(order));
         }
         if !self.membership.table().held_ports.is_empty() {
             self.report_held_ports();
@@ -93,7 +91,7 @@ impl Handler<'_> {
                 .into_iter()
                 .for_each(|counts| self.membership.tell_leader(News::Vips(counts)));
         }
-        if vips.ordered.is_empty() { Time::NEVER } else { vips.step_at }
+        if vips.has_orders() { vips.step_at } else { Time::NEVER }
     }
 
     fn report_held_ports(&mut self) {
@@ -133,14 +131,13 @@ impl Handler<'_> {
         }
         let mut connection = Connection::new(source, target, sequence, check.http.as_deref());
         if egress.send(network, slot, &connection.syn()).is_err() {
-            return vips.results.push((backend, CheckResult::NoRoute));
+            return vips.results.extend((attempts == 0).then_some((backend, CheckResult::NoRoute)));
         }
         vips.running.insert(
             ends,
             Check {
                 order,
                 attempts: attempts + 1,
-                configured: table.configured,
                 began_at: self.now,
                 slot,
                 placement: table.slots[slot.index()],
@@ -155,9 +152,7 @@ impl Handler<'_> {
     fn time_out_check(&mut self, ends: Ends) {
         let State { vips, slots, cx, .. } = &mut *self.state;
         let unfinished = vips.running.remove(&ends).filter(|check| check.connection.result.is_none());
-        let Some(Check { order, attempts, configured, began_at, slot, placement, mut connection }) =
-            unfinished
-        else {
+        let Some(Check { order, attempts, began_at, slot, placement, mut connection }) = unfinished else {
             return;
         };
         // Its answer may be waiting behind other packets, which is no fault of the backend's.
@@ -173,10 +168,13 @@ impl Handler<'_> {
         };
         // A switch tells of shedding with its packets, and so sooner than of any other loss, and in every format.
         let may_be_lost = vips.shed_at >= began_at || cx.losses.is_any_within(self.now, self.now - began_at);
-        if !may_be_lost || attempts == MOST_ATTEMPTS {
+        // The backlog of an outage leaves at once, and the check may have queued behind that beyond the tier.
+        let may_be_late = began_at < vips.backlog_clears_at;
+        // Each round's check may be waiting to be made again, so if those could fail, one bad moment would count for them all.
+        if attempts == MOST_ATTEMPTS || attempts == 1 && !may_be_lost && !may_be_late {
             vips.results.push((order.backend, result));
-        } else if configured == table.configured {
-            vips.ordered.push((order, attempts));
+        } else if vips.is_still_ordered(&order, table) {
+            vips.repeat(order, attempts);
         }
     }
 }

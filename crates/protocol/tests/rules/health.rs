@@ -30,17 +30,33 @@ fn a_backend_stays_down_when_its_vip_gets_other_protocols() {
     }
 }
 
-/// The results of one check of a silent backend, each with the seconds that it took. The worker has been cut off for so many
-/// steps of 10 ms when that begins, and a switch then sheds its packets for so many seconds.
-fn results_of_a_check(steps: u32, sheds_for_s: u32) -> Vec<(CheckResult, u32)> {
-    let mut tier = Tier::new(&format!("{VIP}\n{}", ROUTE.replace("outside", "backends")));
+/// A silent backend is checked. Times are in steps of 10 ms.
+#[derive(Default)]
+struct Scene {
+    /// For how long the worker has been cut off when the first check begins.
+    cut_for: u32,
+    /// For how many seconds a switch then sheds its packets.
+    sheds_for_s: u32,
+    /// For how many seconds more the leader hands out a check in each.
+    later_rounds: u32,
+    /// Whether the configuration changes in each second.
+    is_edited: bool,
+    lasts_s: u32,
+}
+
+/// Each result, with the seconds from the first check.
+fn results_of(
+    Scene { cut_for: steps, sheds_for_s, later_rounds, is_edited, lasts_s }: Scene,
+) -> Vec<(CheckResult, u32)> {
+    let file = format!("{VIP}\n{}", ROUTE.replace("outside", "backends"));
+    let mut tier = Tier::new(&file);
     let (mut switch, mut worker) =
         (Switch::new(SWITCHES[0], applicant(0), 1), Worker::new(A, applicant(0), 1, [0; 32]));
     tier.order(&mut switch, tier.table());
     tier.order(&mut worker, tier.table());
     let [of_switch, of_worker] = [NodeId::Switch(SWITCHES[0]), NodeId::Worker(A)].map(|it| tier.life(it));
     let (cut, mut results) = (300 - steps..300, Vec::new());
-    for step in 0..600 + 100 * sheds_for_s {
+    for step in 0..300 + 100 * lasts_s {
         tier.now = tier.now + ms(10);
         if step == cut.start {
             let mut datagram = Vec::new();
@@ -67,9 +83,18 @@ fn results_of_a_check(steps: u32, sheds_for_s: u32) -> Vec<(CheckResult, u32)> {
                 neighbours,
             });
         }
+        if is_edited && step % 100 == 50 {
+            let other = format!(
+                "[[vips]]\naddress = '198.51.100.2:{step}'\nbackends = [{{ address = '172.16.0.3:80' }}]"
+            );
+            tier.log(Record::Configured { config: config(&format!("{file}\n{other}")).into() });
+            tier.order(&mut worker, tier.table());
+        }
         let (held, clock) = Default::default();
         let order = match step {
-            299 => Order::CheckHealth(tier.cluster.config().check_orders().collect()),
+            299.. if step % 100 == 99 && step <= 299 + 100 * later_rounds => {
+                Order::CheckHealth(tier.cluster.config().check_orders().collect())
+            }
             _ => Order::Lease {
                 incarnation: of_worker.incarnation,
                 asked_at: tier.now,
@@ -93,11 +118,27 @@ fn results_of_a_check(steps: u32, sheds_for_s: u32) -> Vec<(CheckResult, u32)> {
 
 #[test]
 fn a_check_does_not_time_out_while_its_answer_may_be_in_a_backlog() {
-    assert_eq!([0, 70].map(|steps| results_of_a_check(steps, 0)), [vec![(CheckResult::TimedOut, 1)], vec![]]);
+    let after_a_cut = |cut_for| results_of(Scene { cut_for, lasts_s: 3, ..Scene::default() });
+    assert_eq!([0, 70].map(after_a_cut), [vec![(CheckResult::TimedOut, 1)], vec![]]);
+}
+
+/// The backlog has waited for 1.5 s, so the second check may queue behind it and the third may not.
+#[test]
+fn nor_while_it_may_be_behind_that_backlog_beyond_the_tier() {
+    let results = results_of(Scene { cut_for: 150, later_rounds: 2, lasts_s: 4, ..Scene::default() });
+    assert_eq!(results, [(CheckResult::TimedOut, 3)]);
 }
 
 #[test]
 fn a_check_whose_answer_may_have_been_shed_is_made_again_but_not_for_ever() {
-    assert_eq!(results_of_a_check(0, 5), [(CheckResult::TimedOut, 7)]);
-    assert_eq!(results_of_a_check(0, 40), [(CheckResult::TimedOut, 30)]);
+    for (sheds_for_s, is_edited) in [(5, false), (40, false), (40, true)] {
+        let results = results_of(Scene { sheds_for_s, is_edited, lasts_s: 43, ..Scene::default() });
+        assert_eq!(results, [(CheckResult::TimedOut, 30)]);
+    }
+}
+
+#[test]
+fn the_checks_that_were_made_again_do_not_fail_together_when_the_shedding_ends() {
+    let results = results_of(Scene { sheds_for_s: 5, later_rounds: 8, lasts_s: 10, ..Scene::default() });
+    assert_eq!(results, [7, 8, 9].map(|second| (CheckResult::TimedOut, second)));
 }

@@ -11,13 +11,23 @@ use ferry_wire::{Network, SlotId, Time};
 
 use super::super::health_check::Connection;
 
+/// In one step a worker begins so many checks. Each costs about as many hashes as the tier has workers.
+const CHECKS_PER_STEP: usize = 16;
+/// No more than so many of those are repeats, since the worker may be overloaded, and no more than so many repeats wait.
+const REPEATS_PER_STEP: usize = 4;
+const MOST_REPEATS: usize = 32_768;
+
 /// A check's network, its backend's end, and its own.
 pub(super) type Ends = (Network, SocketAddr, SocketAddr);
 
+/// The same, with no port of its own.
+type Path = (Network, SocketAddr, IpAddr);
+
 #[derive(Default)]
 pub struct VipWatch {
-    /// Each with how often it has been made already.
-    pub(super) ordered: Vec<(CheckOrder, u8)>,
+    ordered: Vec<CheckOrder>,
+    /// The checks to make again, by how often they have been made already.
+    repeats: BTreeMap<(u8, BackendId), CheckOrder>,
     /// A check stays here until its timeout, so that the rest of an answer is not counted as refused.
     pub(super) running: BTreeMap<Ends, Check>,
     pub(super) timeouts: VecDeque<(Time, Ends)>,
@@ -27,6 +37,8 @@ pub struct VipWatch {
     /// Half of a check's time, and when a packet last came that had waited for longer.
     pub(super) longest_fair_wait: Duration,
     pub(super) backlog_seen_at: Time,
+    /// A network that only just carries the traffic needs as long for a backlog as that has waited.
+    pub(super) backlog_clears_at: Time,
     /// When the switches were last known to shed this worker's packets.
     pub(super) shed_at: Time,
     pub(super) step_at: Time,
@@ -36,8 +48,8 @@ pub struct VipWatch {
     pub(super) drains_at: Time,
     /// The table under which the held ports were last reported.
     pub(super) ports_reported_in: Version,
-    /// The backends that are checked in each network, at each port, and from each address.
-    checked: BTreeMap<(Network, SocketAddr, IpAddr), Vec<BackendId>>,
+    /// The checks that are made in each network, at each port, and from each address.
+    checked: BTreeMap<Path, Vec<CheckOrder>>,
     /// The configuration that those were last read from.
     checked_in: Option<Version>,
     pub(super) answered_after_move: BTreeSet<BackendId>,
@@ -45,9 +57,8 @@ pub struct VipWatch {
 
 pub(super) struct Check {
     pub(super) order: CheckOrder,
-    /// How often it has been made, and under which configuration.
+    /// How often it has been made.
     pub(super) attempts: u8,
-    pub(super) configured: Version,
     pub(super) began_at: Time,
     pub(super) slot: SlotId,
     /// Where that slot was when the check began.
@@ -58,8 +69,27 @@ pub(super) struct Check {
 impl VipWatch {
     /// Replaces any checks of the last round that have not begun.
     pub fn handle_order(&mut self, checks: Vec<CheckOrder>) {
-        self.ordered.retain(|&(_, attempts)| attempts > 0);
-        self.ordered.extend(checks.into_iter().map(|order| (order, 0)));
+        self.ordered = checks;
+    }
+
+    pub(super) fn has_orders(&self) -> bool {
+        !(self.ordered.is_empty() && self.repeats.is_empty())
+    }
+
+    /// The checks to begin now, each with how often it has been made. Repeats get only the room that the leader's round leaves,
+    /// and those that are closest to a result go first.
+    pub(super) fn take_step(&mut self) -> Vec<(CheckOrder, u8)> {
+        let fresh = self.ordered.split_off(self.ordered.len().saturating_sub(CHECKS_PER_STEP));
+        let repeats = std::iter::from_fn(|| self.repeats.pop_last()).take(REPEATS_PER_STEP);
+        let repeats = repeats.map(|((attempts, _), order)| (order, attempts));
+        fresh.into_iter().map(|order| (order, 0)).chain(repeats).take(CHECKS_PER_STEP).collect()
+    }
+
+    pub(super) fn repeat(&mut self, order: CheckOrder, attempts: u8) {
+        self.repeats.insert((attempts, order.backend), order);
+        if self.repeats.len() > MOST_REPEATS {
+            self.repeats.pop_first();
+        }
     }
 
     /// Takes a packet if it answers a health check. It has `waited` for at least so long in the tier.
@@ -69,7 +99,7 @@ impl VipWatch {
             return false;
         }
         if waited > self.longest_fair_wait {
-            self.backlog_seen_at = now;
+            (self.backlog_seen_at, self.backlog_clears_at) = (now, self.backlog_clears_at.max(now + waited));
         }
         self.handle_answer(from, packet).is_some()
     }
@@ -88,10 +118,12 @@ impl VipWatch {
 
     fn handle_answer(&mut self, from: Network, packet: &[u8]) -> Option<()> {
         let ([target, own], header, data) = read_segment(packet)?;
-        let Check { order, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
+        let Check { order, attempts, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
         if connection.result.is_none() {
             self.outgoing.extend(connection.handle(header, data).map(|packet| (from, *slot, packet)));
-            self.results.extend(connection.result.map(|result| (order.backend, result)));
+            // The next round's check gets a bad answer too, and one such answer must not count for many.
+            let counts = |&result: &CheckResult| *attempts == 1 || result == CheckResult::Passed;
+            self.results.extend(connection.result.filter(counts).map(|result| (order.backend, result)));
         }
         Some(())
     }
@@ -113,16 +145,30 @@ impl VipWatch {
         if from == Network::OUTSIDE || data.is_empty() && !header.flags.any(tcp::Flags::SYN) {
             return;
         }
+        let backends =
+            Vec::from_iter(self.checks_on((from, target, own.ip()), table).iter().map(|it| it.backend));
+        self.answered_after_move.extend(backends);
+    }
+
+    /// Whether the present configuration has just this check.
+    pub(super) fn is_still_ordered(&mut self, order: &CheckOrder, table: &RoutingTable) -> bool {
+        self.checks_on(path_of(order), table).contains(order)
+    }
+
+    fn checks_on(&mut self, path: Path, table: &RoutingTable) -> &[CheckOrder] {
         if self.checked_in.replace(table.configured) != Some(table.configured) {
             self.checked.clear();
-            for CheckOrder { backend, tenant, check } in table.config.check_orders() {
-                let network = tenant.map_or(Network::BACKENDS, Network::from);
-                let ends = (network, check.target(backend.address), backend.vip.address.ip());
-                self.checked.entry(ends).or_default().push(backend);
-            }
+            table
+                .config
+                .check_orders()
+                .for_each(|order| self.checked.entry(path_of(&order)).or_default().push(order));
         }
-        self.answered_after_move.extend(self.checked.get(&(from, target, own.ip())).into_iter().flatten());
+        self.checked.get(&path).map_or(&[], Vec::as_slice)
     }
+}
+
+fn path_of(&CheckOrder { backend, tenant, ref check }: &CheckOrder) -> Path {
+    (tenant.map_or(Network::BACKENDS, Network::from), check.target(backend.address), backend.vip.address.ip())
 }
 
 /// A TCP segment's source and destination, its header, and its data.
@@ -131,4 +177,26 @@ fn read_segment(packet: &[u8]) -> Option<([SocketAddr; 2], &tcp::Header, &[u8])>
     let (header, _, data) = tcp::split(segment).ok()?;
     let source = SocketAddr::new(ip.source(), header.source_port.get());
     Some(([source, SocketAddr::new(ip.destination(), header.destination_port.get())], header, data))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_number_of_repeats_keeps_a_rounds_checks_waiting() {
+        let file = "vips = [{ address = '192.0.2.1:80', health_check = true, backends = [{ address = '10.0.0.2:80' }] }]";
+        let config = toml::from_str::<ferry_wire::ConfigFile>(file).unwrap().resolve([1, 2]).unwrap();
+        let order = |port| {
+            let mut order = config.check_orders().next().unwrap();
+            order.backend.address.set_port(port);
+            order
+        };
+        let mut watch = VipWatch::default();
+        watch.handle_order((0..30).map(order).collect());
+        (0..50_000).for_each(|port| watch.repeat(order(port), if port < 2 { 29 } else { 1 }));
+        let attempts = [(); 2].map(|()| Vec::from_iter(watch.take_step().into_iter().map(|it| it.1)));
+        assert_eq!(attempts, [vec![0; 16], [vec![0; 14], vec![29; 2]].concat()]);
+        assert_eq!(watch.repeats.len(), MOST_REPEATS - 2);
+    }
 }
