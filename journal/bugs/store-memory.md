@@ -18,7 +18,8 @@ An independent test filled a store of 64 MiB with empty datagrams while eight in
 A waiting packet is charged 16 bytes beside its own. It takes 35, or 67 just after its queue's index has doubled. Rings are not charged at all.
 
 ## Fix
-None has been tried. A waiting packet should be charged what it takes.
+A queue's index now grows by a quarter and does not double, so a waiting packet takes at most 43 bytes beside its own. That keeps a queue within twice what it is charged.
+Rings are still not charged, and take up to 4 MiB for each worker of the host.
 
 ## Tests
-`a_queue_of_short_packets_takes_no_more_than_twice_what_it_is_charged` in `crates/protocol/src/overload/queue.rs` is expected to fail.
+`a_queue_of_short_packets_takes_no_more_than_twice_what_it_is_charged` in `crates/protocol/src/overload/queue.rs` passes. The whole has no quick test.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_protocol::{ClusterState, Machine, Outbox, Switch};
+use ferry_protocol::{ClusterState, Machine, Outbox, Switch, Work};
 use ferry_wire::datagram::{Ack, Admit, Demand, Header, Label, Load, Origin, Strain};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, Order};
@@ -78,7 +78,12 @@ impl Bench {
     }
 
     fn read(&mut self, packets: usize, arrived_at: Time) {
-        let (source, destination) = ("10.0.0.1:1000".parse().unwrap(), "192.0.2.1:53".parse().unwrap());
+        self.read_from([10, 0, 0, 1], packets, arrived_at);
+    }
+
+    fn read_from(&mut self, host: [u8; 4], packets: usize, arrived_at: Time) {
+        let (source, destination) =
+            (std::net::SocketAddrV4::new(host.into(), 1000), "192.0.2.1:53".parse().unwrap());
         let packet = Packet { source, destination, transport: Transport::Udp, payload: &[0; 200] }.to_vec();
         let mut datagram = Vec::new();
         edge::write_vxlan(&mut datagram, self.cluster.table.config.edge.vni(Side::Tenants), [2; 6], &packet);
@@ -501,4 +506,115 @@ fn a_switch_tells_its_worker_how_much_it_sheds() {
         "{said}, and {}",
         after - before
     );
+}
+
+/// One of twenty switches, with a worker that takes 30 packets in a millisecond, and has a window of as many.
+struct FullHost {
+    bench: Bench,
+    /// Whether the switch never rests.
+    is_short: bool,
+    /// How many packets of a second host come in each millisecond, and how many of those have been shed.
+    light: (usize, usize),
+    unread: Vec<(Peer, Vec<u8>)>,
+    demand: Demand,
+}
+
+impl FullHost {
+    fn new(is_short: bool, light: usize) -> Self {
+        let bench = Bench::among("", 20, 1);
+        let mut host =
+            Self { bench, is_short, light: (light, 0), unread: Vec::new(), demand: Demand::default() };
+        host.run(100, 25 - light, Some(Load::Light));
+        host
+    }
+
+    /// Like [`SlowWorker::run`]. Returns how many packets it has shed meanwhile, and how many then wait.
+    fn run(&mut self, span_ms: u32, offered: usize, load: Option<Load>) -> [u64; 2] {
+        let count = |bench: &Bench, name| -> u64 {
+            bench.switch.counters().iter().filter(|it| it.name == name).map(|it| it.value).sum()
+        };
+        let (bench, light_host) = (&mut self.bench, [10, 0, 0, 2]);
+        let shed_before = count(bench, "shed_total");
+        for _ in 0..span_ms {
+            bench.now = bench.now + MS;
+            if let Some(load) = load {
+                for (worker, packet) in self.unread.drain(..) {
+                    let ack =
+                        acknowledge(&packet, Some(Admit { window: 30, load }), Duration::ZERO, u128::MAX).1;
+                    bench.switch.handle_datagram(bench.now, worker, &ack);
+                }
+            }
+            bench.offer(offered);
+            bench.read_from(light_host, self.light.0, bench.now);
+            bench.switch.poll(bench.now, &mut bench.out);
+            self.light.1 += bench.out.lost.iter().filter(|(_, packet)| packet[12..16] == light_host).count();
+            for ((worker, _), datagram) in bench.out.datagrams.iter() {
+                if let Ok((Header::Bundle { demand, .. }, _)) = Header::read(datagram) {
+                    self.demand = demand;
+                    self.unread.push((worker, datagram.to_vec()));
+                }
+            }
+            bench.out.datagrams.clear();
+            let (on_core, (on_moves, neighbours)) =
+                (if self.is_short { MS } else { MS / 10 }, Default::default());
+            bench.switch.handle_work(Work {
+                began: bench.now,
+                ended: bench.now + on_core,
+                on_core,
+                on_moves,
+                neighbours,
+            });
+        }
+        [count(bench, "shed_total") - shed_before, count(bench, "waiting_packets")]
+    }
+}
+
+#[test]
+fn a_switch_that_is_short_of_time_sheds_an_overload_without_a_queue_and_tells_its_worker_so() {
+    for (is_short, waiting) in [(true, 0..1), (false, 5000..15_000)] {
+        let mut host = FullHost::new(is_short, 0);
+        assert_eq!(host.run(100, 90, OVERLOADED)[0], 0, "none has waited for long yet");
+        host.run(1000, 90, OVERLOADED);
+        let [shed, left] = host.run(500, 90, OVERLOADED);
+        assert!(shed.abs_diff(500 * 60) < 1500 && waiting.contains(&left), "{shed} shed, and {left} wait");
+        assert!(host.demand.is_waiting && host.demand.shed_per_s > 50_000, "{:?}", host.demand);
+    }
+}
+
+#[test]
+fn it_sheds_only_the_heaviest_sender_if_that_is_enough() {
+    let mut host = FullHost::new(true, 10);
+    let [shed, waiting] = host.run(2000, 80, OVERLOADED);
+    assert!(shed > 110_000 && waiting < 100, "{shed} shed, and {waiting} wait");
+    assert_eq!(host.light.1, 0, "the light sender was shed");
+}
+
+/// A worker that the switches starve of its core runs out of packets whenever it runs, and never says that it is overloaded.
+#[test]
+fn it_sheds_a_queue_that_keeps_growing_whatever_the_worker_says_and_stops_with_the_excess() {
+    let mut host = FullHost::new(true, 0);
+    let [shed, waiting] = host.run(1000, 200, Some(Load::Behind));
+    assert!(shed > 150_000 && waiting == 0, "{shed} shed, and {waiting} wait");
+    host.run(400, 29, Some(Load::Behind));
+    assert_eq!(host.run(300, 29, Some(Load::Behind)), [0, 0]);
+    assert_eq!(host.run(1, 500, Some(Load::Behind))[0], 0, "a burst has no room yet");
+}
+
+#[test]
+fn but_it_sheds_nothing_for_a_silent_worker_or_for_the_backlog_of_a_stall() {
+    for stall_ms in [120, 300, 2000] {
+        let mut host = FullHost::new(true, 0);
+        assert_eq!(host.run(stall_ms, 22, None)[0], 0);
+        assert_eq!(host.run(4 * stall_ms, 22, Some(Load::Behind)), [0, 0], "after {stall_ms} ms");
+    }
+}
+
+#[test]
+fn a_worker_that_was_behind_is_not_taken_for_stalled_by_the_switches_that_starve_it() {
+    let mut host = FullHost::new(true, 0);
+    host.run(10, 90, Some(Load::Behind));
+    let [shed, waiting] = host.run(400, 90, None);
+    assert!(shed > 30_000 && waiting == 0, "{shed} shed, and {waiting} wait");
+    host.run(400, 90, None);
+    assert_eq!(host.run(1000, 90, None)[0], 0, "what comes for a dead worker's successor is shed");
 }

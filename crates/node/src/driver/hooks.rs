@@ -23,6 +23,9 @@ pub trait Hooks {
 
 /// The hooks on one node's thread. By default each lets everything through.
 pub trait Tap: Send + 'static {
+    /// Whether [`Self::polled`] may read [`Outbox::lost`].
+    const READS_LOST: bool = true;
+
     /// When something that it holds back is due.
     fn deadline(&mut self) -> Time {
         Time::NEVER
@@ -73,4 +76,6 @@ impl Hooks for () {
     fn attach(&self, _: NodeId, _: Arc<Snapshot>) {}
 }
 
-impl Tap for () {}
+impl Tap for () {
+    const READS_LOST: bool = false;
+}

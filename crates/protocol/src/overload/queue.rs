@@ -19,6 +19,8 @@ const BLOCK_BYTES: usize = 32 << 10;
 const READ_AHEAD_BYTES: usize = 512;
 /// How many milliseconds after its arrival it was read, and whether it has left an overload.
 const HEADER_BYTES: usize = 2 + 1;
+const INDEX_GROWS_BY_DIVISOR: usize = 4;
+const LEAST_INDEX: usize = 64;
 /// The senders are counted again once this part of the queue has come or gone, so that an eighth of it is new. With older
 /// counts, a sender that has stopped would be shed in place of one that has begun.
 const RECOUNT_DIVISOR: u32 = 4;
@@ -108,8 +110,12 @@ impl Queue {
         let block = self.blocks.back_mut().expect("there is one with room");
         let Waiting { arrived_at, sender, slot, side, packet, .. } = it;
         let (length, start) = (packet.len() as u16, block.bytes.len() as u16);
+        // An entry is twice as large as what the store charges for it, so an index that doubled could break the store's bound.
+        if self.index.len() == self.index.capacity() {
+            self.index.reserve_exact((self.index.len() / INDEX_GROWS_BY_DIVISOR).max(LEAST_INDEX));
+        }
         self.index.push_back(Entry { arrived_at, sender, slot, side, length, block: number, start });
-        let unread_ms = it.unread_for.as_micros().div_ceil(1000).min(u16::MAX.into()) as u16;
+        let unread_ms = (it.unread_for.as_micros() as u64).div_ceil(1000).min(u16::MAX.into()) as u16;
         let [low, high] = unread_ms.to_le_bytes();
         block.bytes.extend_from_slice(&[low, high, it.has_left_overload.into()]);
         block.bytes.extend_from_slice(packet);
@@ -324,9 +330,7 @@ mod tests {
         assert_eq!(numbers_in(queue), Vec::from_iter((1..2000).step_by(20)));
     }
 
-    // Known issue: journal/bugs/store-memory.md
     #[test]
-    #[should_panic(expected = "more than twice what it is charged")]
     fn a_queue_of_short_packets_takes_no_more_than_twice_what_it_is_charged() {
         let queue = queue_of(std::iter::repeat_n(28, 70_000));
         let taken = queue.index.capacity() * size_of::<Entry>() + queue.blocks.len() * BLOCK_BYTES;

@@ -35,8 +35,8 @@ pub struct Windows {
     /// What all switches together have for this worker, and how many they shed.
     pub packets: f32,
     pub shed_per_s: u32,
-    /// Since the last [`Self::take_shed`].
-    shed: f64,
+    /// How many they have shed since the last [`Self::take_shed`], and for how much of that time.
+    shed: (f64, Duration),
     /// By the id of the switch.
     links: Vec<Link>,
     /// Zero until the first sharing.
@@ -110,8 +110,8 @@ impl Windows {
         self.is_any_full |= demand.is_waiting;
     }
 
-    /// About how many packets the switches have shed for this worker since the last call.
-    pub fn take_shed(&mut self) -> f64 {
+    /// About how many packets the switches have shed for this worker since the last call, and for how long.
+    pub fn take_shed(&mut self) -> (f64, Duration) {
         std::mem::take(&mut self.shed)
     }
 
@@ -123,7 +123,10 @@ impl Windows {
         }
         self.shared_at = now;
         self.gather_claims(now, is_behind);
-        self.shed += f64::from(self.shed_per_s) * since.min(DEMAND_LASTS).as_secs_f64();
+        if self.shed_per_s > 0 {
+            self.shed.0 += f64::from(self.shed_per_s) * since.min(DEMAND_LASTS).as_secs_f64();
+            self.shed.1 += since.min(DEMAND_LASTS);
+        }
         let half = BUDGET.as_secs_f32() * packets_per_s / 2.0;
         self.even_share = ((half / f32::from(timing.fan_in)) as u32).max(1);
 

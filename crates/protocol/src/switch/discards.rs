@@ -33,25 +33,35 @@ impl<'a> Discards<'a> {
     }
 
     /// A reason has only one fate.
-    #[inline]
+    #[inline(always)]
     pub fn count(&mut self, fate: Fate, reason: &'static str, from: Network, packet: &[u8]) {
-        let ends = (from == Network::OUTSIDE).then(|| ends_of(packet)).flatten();
-        let owners = ends.map(|(protocol, _, to)| self.policy.owners_of(from, protocol, to));
-        let is_alike = |it: &Kind| std::ptr::eq(it.reason, reason) && it.from == from && it.owners == owners;
-        let position = self.kinds.iter().position(is_alike).unwrap_or_else(|| {
-            if self.kinds.is_full() {
-                self.file();
+        let owners = if from == Network::OUTSIDE { self.owners_of(packet) } else { None };
+        let is_alike =
+            |it: &&mut Kind| std::ptr::eq(it.reason, reason) && it.from == from && it.owners == owners;
+        match self.kinds.iter_mut().find(is_alike) {
+            Some(kind) if kind.packets >= SAMPLED => kind.packets += 1,
+            Some(kind) => {
+                kind.packets += 1;
+                self.counts.accounting.discard(self.policy, from, packet, reason, false);
             }
-            self.kinds.push(Kind { fate, reason, from, owners, packets: 0 });
-            self.kinds.len() - 1
-        });
-        self.kinds[position].packets += 1;
-        if self.kinds[position].packets <= SAMPLED {
-            self.counts.accounting.discard(self.policy, from, packet, reason, false);
+            None => self.add_kind(Kind { fate, reason, from, owners, packets: 1 }, packet),
         }
         if fate == Fate::Shed {
             self.counts.note_lost(fate, packet);
         }
+    }
+
+    fn owners_of(&self, packet: &[u8]) -> Option<Owners> {
+        ends_of(packet).map(|(protocol, _, to)| self.policy.owners_of(Network::OUTSIDE, protocol, to))
+    }
+
+    #[cold]
+    fn add_kind(&mut self, kind: Kind, packet: &[u8]) {
+        if self.kinds.is_full() {
+            self.file();
+        }
+        self.counts.accounting.discard(self.policy, kind.from, packet, kind.reason, false);
+        self.kinds.push(kind);
     }
 
     fn file(&mut self) {

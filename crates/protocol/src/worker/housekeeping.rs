@@ -115,7 +115,8 @@ impl Handler<'_> {
         }
         if (now >= housekeeping.measure_at || slots.has_outgrown_measure()) && slots.count() > 0 {
             housekeeping.measure_at = now + LOAD_WINDOW;
-            let loads = slots.measure(now, self.counts.packet_cost.measure(now), overload.take_demand(), cx);
+            let (demand, packet_cost_s) = overload.take_demand(self.counts.packet_cost.measure(now));
+            let loads = slots.measure(now, packet_cost_s, demand, cx);
             self.membership.tell_coordinators(News::Load(loads));
             if self.membership.table().config.autoscale.is_some() {
                 let flows = Slot::flows_of_largest_vip(slots.tables(), &cx.policy);

@@ -7,9 +7,11 @@ use ferry_wire::{Network, Time};
 
 use super::Link;
 use crate::link::store::RetransmitBuffer;
+use crate::overload::admission::early::{self, Gate};
 use crate::overload::admission::{Credit, Lag};
 use crate::overload::flood::Lane;
 use crate::overload::queue::{Queue, Waiting};
+use crate::overload::shortage::Shortage;
 use crate::timing::Timing;
 
 impl Link {
@@ -71,10 +73,37 @@ impl Link {
         }
     }
 
-    /// Sheds the waiting packets that are past their deadlines, and numbers those for which there is room.
+    /// Whether [`Self::review`] has anything to look at.
+    #[inline]
+    pub fn may_lag(&self, now: Time) -> bool {
+        self.admission.may_lag(now, self.queued_packets)
+    }
+
+    /// Returns whether it now [sheds early](early).
+    pub fn review(&mut self, now: Time, shortage: &Shortage) -> bool {
+        let times = [self.oldest_accepted(), self.mixed_until];
+        self.admission.review(now, shortage, self.queued_packets, times)
+            && self.side.is_none()
+            && self.address.is_some()
+    }
+
+    /// None unless it sheds early. It first looks for room that the worker has made in its ring.
+    pub fn gate(&mut self, now: Time, (store, timing): (&RetransmitBuffer, &Timing)) -> Option<Gate<'_>> {
+        if self.side.is_some() {
+            return None;
+        }
+        if !self.has_unpublished() {
+            self.collect_receipts(now, store, timing);
+        }
+        self.admission.gate(now, self.queued_packets, self.oldest_unprocessed())
+    }
+
+    /// Sheds the waiting packets that are past their deadlines, and numbers those for which there is room. If it sheds early,
+    /// it is given the `shortage` that is the cause.
     pub fn admit(
         &mut self,
         now: Time,
+        shortage: Option<&Shortage>,
         (store, timing): (&RetransmitBuffer, &Timing),
         mut number: impl FnMut(&Waiting) -> Label,
         mut shed: impl FnMut(&Waiting, &'static str),
@@ -82,8 +111,15 @@ impl Link {
         let store_used = self.stored_bytes() as f32 / store.limit(self.stored_bytes()).max(1) as f32;
         self.admission.expire_held(now);
         self.admission.measure(now);
+        let mut left = early::PACKETS_PER_TURN;
         loop {
-            let spared = self.admission.shed(now, (store_used, self.queued_packets), &mut shed);
+            let spared = match shortage {
+                None => self.admission.shed(now, (store_used, self.queued_packets), &mut shed),
+                Some(shortage) => {
+                    left -= self.admission.shed_overdue(now, shortage, left, &mut shed);
+                    None
+                }
+            };
             let with_room = self.lane_with_room(now);
             let Some(lane) = with_room.or(spared) else { return self.feed_side_queue(now, number, timing) };
             self.admit_oldest(lane, with_room.is_some(), &mut number, timing);
@@ -124,9 +160,13 @@ impl Link {
     /// What the worker is told with each bundle.
     #[inline]
     pub(super) fn demand(&self, now: Time) -> Demand {
-        // What a move has set aside does not wait for this worker.
+        self.with_side_queue(self.admission.demand(now, self.queued_packets, self.oldest_unprocessed()))
+    }
+
+    /// When the oldest numbered packet arrived. What a move has set aside does not wait for this worker.
+    #[inline]
+    fn oldest_unprocessed(&self) -> Time {
         let oldest = self.stored().find(|it| !it.set_aside).map_or(Time::NEVER, |it| it.accepted_at);
-        let oldest = oldest.min(self.oldest_unread_in_ring());
-        self.with_side_queue(self.admission.demand(now, self.queued_packets, oldest))
+        oldest.min(self.oldest_unread_in_ring())
     }
 }
