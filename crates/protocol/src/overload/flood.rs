@@ -33,6 +33,8 @@ const ASSURED_AFTER: Duration = Duration::from_millis(120);
 const CATCH_UP: Duration = Duration::from_millis(4);
 /// A flood begins at this many times that rate, or else once packets are shed.
 const BEGINS_AT: f32 = 1.5;
+/// A short count must exceed that by so many times its root.
+const CHANCE: f32 = 1.5;
 /// Windows swing from one link to another while a worker is behind, so that rate goes by their mean over about this long.
 const USUAL_OVER: Duration = Duration::from_millis(100);
 /// Packets are being shed if one has been within this time.
@@ -220,10 +222,13 @@ impl Lanes {
         let windows =
             own as f32 * BUDGET.div_duration_f32(now - since) / self.usual_window.max(window.max(1) as f32);
         let shed_at = self.shed_at.filter(|&at| now - at < SHEDDING_WITHIN);
-        if may_begin && windows > BEGINS_AT || shed_at.is_some() && lead >= SURE_LEAD {
+        // A count varies by about its root, so a link that just fits its window has such bursts by chance. The count then goes on.
+        let is_over = may_begin && windows > BEGINS_AT;
+        let is_sure = lead >= SURE_LEAD || windows * (1.0 - CHANCE / (own as f32).sqrt()) > BEGINS_AT;
+        if is_over && is_sure || shed_at.is_some() && lead >= SURE_LEAD {
             self.begin(now, candidate.map(|party| Flood { party, shed_at }));
         }
-        if shed_at.is_none() || lead >= SURE_LEAD {
+        if shed_at.is_none() && (is_sure || !is_over) || lead >= SURE_LEAD {
             self.vote = Vote::default();
         }
     }
