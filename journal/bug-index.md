@@ -99,6 +99,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-health](bugs/backlog-health.md): healthy backends were marked down after an outage
 - [check-never-acks](bugs/check-never-acks.md): an HTTP check takes out a healthy backend whose status comes in a second write
 - [check-without-push](bugs/check-without-push.md): an HTTP check fails at a backend that waits for PSH
+- [checks-starved](bugs/checks-starved.md): repeats of silent backends' checks kept other backends from being checked
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
 - [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
@@ -112,7 +113,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [kill-untold-ping](bugs/kill-untold-ping.md): neither end of a killed ping is told
 - [one-blind-checker](bugs/one-blind-checker.md): one instance could take a backend out for all, or keep it out
 - [readded-keeps-nat](bugs/readded-keeps-nat.md): forwarding to a port a second time broke its NAT flows without ending them
-- [retried-checks](bugs/retried-checks.md) (**open**): repeated health checks are counted wrongly
+- [retried-checks](bugs/retried-checks.md): repeated health checks were counted wrongly
 - [shed-checks](bugs/shed-checks.md): an overload took healthy backends out
 - [slow-clock-keeps-drain](bugs/slow-clock-keeps-drain.md): a leader with a slow clock puts off a drain's deadline for its successors too
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
@@ -384,6 +385,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-delays-others](bugs/backlog-delays-others.md): one switch's backlog delays the packets of switches that had no fault
 - [backlog-rate-quota](bugs/backlog-rate-quota.md): a tenant below its rate quota was refused after a stall, or after the quota was raised
 - [borrowed-overload](bugs/borrowed-overload.md): a destination's own packets were shed for its source's overload
+- [chance-flood](bugs/chance-flood.md): a link that just fitted its window was taken for a flood by chance
 - [copies-for-busy-worker](bugs/copies-for-busy-worker.md): needless retransmits overflowed an overloaded worker's socket
 - [crowded-rescale](bugs/crowded-rescale.md) (**open**): a rescale on a machine whose cores are full sheds packets
 - [cut-multiplexer](bugs/cut-multiplexer.md) (**open**): links keep returning to a multiplexer that loses their datagrams
@@ -448,6 +450,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stalls-break-bound](bugs/stalls-break-bound.md) (**open**): stalls that keep coming delay packets by over 250 ms
 - [starved-answers](bugs/starved-answers.md): open flows were shed in a queue that new connections had flooded
 - [starved-clients](bugs/starved-clients.md): the lightest senders lost every packet in an overload of backends' answers
+- [starved-looks-idle](bugs/starved-looks-idle.md): the status and the autoscaler took starved workers for idle ones
+- [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload left a shared host at a fraction of its rate
 - [store-memory](bugs/store-memory.md) (**open**): a small store takes more than twice its limit
 - [surge-tail](bugs/surge-tail.md): the last packets of a steep overload were late in a large tier
 - [syn-flood](bugs/syn-flood.md): 75,000 forged packets a second at one VIP stopped every new connection of the tier
@@ -747,8 +751,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
 - [slow-take-up](bugs/slow-take-up.md): the router was taken to have a route before it must have had one
+- [stale-pin](bugs/stale-pin.md): a thread could undo the placement of a scheduler that had just woken
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
-- [stays-collapsed](bugs/stays-collapsed.md) (**open**): a short overload leaves a shared host at a fraction of its rate
 - [stopped-switch-routed](bugs/stopped-switch-routed.md): flows ended if the router kept sending to a switch that had stopped
 - [stretched-round](bugs/stretched-round.md): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
