@@ -9,7 +9,7 @@ A waiting packet was hashed twice, copied into fresh pages, ranked by up to six 
 The deadlines did not end it either. They take 50 ms in the socket, or 50 ms without an acknowledgement, for a stall, and on a full host both happen all the time.
 
 ## The design
-[The design page](../design/load.md#a-switch-that-is-short-of-time) has the rules. The windows and the deadlines are as they were, and a switch with time to spare never leaves them.
+[The design page](../../docs/design/load.md#a-switch-that-is-short-of-time) has the rules. The windows and the deadlines are as they were, and a switch with time to spare never leaves them.
 
 - **No standing queue.** If every delivered packet went through a queue, the host would carry less while it shed than before, and a load between the two rates would keep it there.
 - **The same ranking.** The rules for a queue are applied to a sample of the arrivals, and the few distinct ranks are remembered. A packet may join a queue of `window * h / (1 - h)`, where `h` is the share of the traffic that should be shed before it.
