@@ -8,8 +8,9 @@ import shutil
 from time import sleep
 from time import time as now
 
-from rig.crowd import Crowd, Kind
+from rig.crowd import Crowd, Flow, Kind, Way
 from rig.faults import behind_relays, frozen
+from rig.hosts import Seen
 from rig.packets import (
     DNS,
     ICMP,
@@ -180,6 +181,16 @@ def successors() -> None:
         require(use("third", 14), "no packet passed")
 
 
+def way_throughout(flow: Flow, began: float, ended: float) -> Way | None:
+    """A flow that is refused after a death may open again with the same backend. It was not open in between."""
+    came = [it.came for it in flow.sent if it.came]
+    before = max((at for at in came if at < began), default=math.inf)
+    after = min((at for at in came if at > ended), default=-math.inf)
+    if any(before < at < after for at in flow.told):
+        return None
+    return next((way for way, first, last in flow.ways if first < began and ended < last), None)
+
+
 @case("accounts:traces", "B6 B13 N133", 50)
 def traces() -> None:
     """Through deaths and rescales, a trace of a flow that is open before and after it gives that flow's mapping, or no answer."""
@@ -208,7 +219,7 @@ def traces() -> None:
         judge(t, crowd, lossy, [(lossy[0][0], math.inf)], [(lossy[0][0], math.inf)])
         verdicts, wrong = collections.Counter[str](), []
         for began, ended, number, code, said in filter(None, results):
-            way = next((way for way, first, last in crowd.flows[number].ways if first < began and ended < last), None)
+            way = way_throughout(crowd.flows[number], began, ended)
             is_right = way and "from {}:{} to {}:{}, by its open flow".format(*way[1], *way[2]) in said
             verdicts[verdict := "unanswered" if code == 3 else "ended" if not way else "right" if is_right else "wrong"] += 1
             wrong += [said] if verdict == "wrong" else []
@@ -237,13 +248,20 @@ def predictions() -> None:
             "icmp": echo(source[0], target[0], source[1], 1),
         }[protocol]
         first = len(t.seen)
+
+        def is_about_another(seen: Seen) -> bool:
+            """A successor sends its refusal of an earlier probe a second time."""
+            return seen.proto == ICMP and seen.ip[20:22] == bytes([3, 13]) and seen.data[12:24] != packet[12:24]
+
         t.send(vnis[tenant], packet)
-        eventually(lambda: t.seen[first:], 0.3)
-        out = next(iter(t.seen[first:]), None)
+        eventually(lambda: not all(map(is_about_another, t.seen[first:])), 0.3)
+        out = next(itertools.filterfalse(is_about_another, t.seen[first:]), None)
         is_answer = out and (out.flags & RST if out.proto == TCP else out.proto == ICMP and out.flags != 8)
         outcome = "dropped" if not out else "answered" if is_answer else "forwarded"
         foretold = "forwarded" if code == 0 else "answered" if "answered by" in said else "dropped"
         outcomes[outcome] += 1
+        if (tenant, foretold, outcome) == ("rationed", "forwarded", "answered") and "port_quota" in t.ferry(line)[1]:
+            return note(f"{line}: the tenant reached its quota between the trace and the packet")
         if code != 3 and (outcome != foretold or out and code == 0 and not (out.src[0] in said and out.dst[0] in said)):
             wrong.append(f"{line}: {said!r}, but it was {outcome}: {out and out[3:8]}")
             note(wrong[-1])
