@@ -1,7 +1,7 @@
 +++
 status = "open"
 severity = "low"
-breaks = ["D17"]
+breaks = ["D17", "P88"]
 harm = "wrong answer"
 summary = "After a long outage on a crowded host, healthy backends can be marked down."
 when = "All instances are cut off for about a minute while traffic goes on, and the host is short of cores."

@@ -3,7 +3,7 @@ status = "open"
 severity = "low"
 harm = "wrong answer"
 summary = "A `max_flows` below the number of slots that an older build stored is exceeded, and refuses early."
-breaks = []
+breaks = ["N28"]
 when = "`max_flows` is less than the VIP's number of slots. This build refuses such a limit, so it was set before the upgrade or is in an older backup."
 effect = "The VIP takes one flow in each slot. With a limit of 100 and 512 slots, refusals begin at about 30 flows, and 512 can open."
 remedy = "Set a limit of at least 100 flows for each slot."
