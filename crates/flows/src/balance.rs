@@ -28,7 +28,11 @@ pub fn choose<'a>(
     usable: impl Fn(SocketAddr) -> bool,
 ) -> Option<&'a Candidate> {
     let draw = hasher.draws(connection);
-    let uniform = |backend: &Candidate| (draw(backend.name) as f64 + 1.0) / u64::MAX as f64;
+    let uniform = |backend: &Candidate| {
+        #[cfg(test)]
+        tests::DRAWS.set(tests::DRAWS.get() + 1);
+        (draw(backend.name) as f64 + 1.0) / u64::MAX as f64
+    };
     let winner = clear_winner(backends, uniform).filter(|it| usable(it.address));
     winner.or_else(|| shortest_wait(backends, uniform, usable))
 }
@@ -75,6 +79,26 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    thread_local! {
+        pub static DRAWS: std::cell::Cell<u32> = const { std::cell::Cell::new(0) };
+    }
+
+    // Known issue: journal/bugs/dear-large-vip.md
+    #[test]
+    #[should_panic(expected = "one new flow took")]
+    fn a_new_flow_at_the_largest_vip_takes_no_more_draws_than_at_one_of_4096_backends() {
+        let address = SocketAddr::from(([0; 4], 0));
+        let backends = Vec::from_iter((0..32_768).map(|number| Candidate {
+            address,
+            name: number.into(),
+            weight: 1,
+            number,
+        }));
+        let hasher = Hasher::new(&siphasher::sip::SipHasher13::new());
+        choose(&backends, Tuple { source: address, destination: address }, &hasher, |_| true).unwrap();
+        assert!(DRAWS.get() <= 2 * 4096, "one new flow took {} draws", DRAWS.get());
+    }
 
     proptest! {
         #[test]
