@@ -100,6 +100,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [check-never-acks](bugs/check-never-acks.md): an HTTP check takes out a healthy backend whose status comes in a second write
 - [check-without-push](bugs/check-without-push.md): an HTTP check fails at a backend that waits for PSH
 - [checks-starved](bugs/checks-starved.md): repeats of silent backends' checks kept other backends from being checked
+- [dear-large-vip](bugs/dear-large-vip.md) (**open**): each new flow at a VIP hashes all its backends
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
 - [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
