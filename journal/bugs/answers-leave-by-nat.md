@@ -22,7 +22,10 @@ A backend in a tenant's network answers from the same side as that tenant's call
 A restored tier could note every stream that it refuses in its quarantine, and go on refusing it until it pauses, as a successor does for the ports that it knows.
 
 But take two runs with the same backup. In one, a host's port became a backend after the backup, and streams to a client. In the other it never did, and a tunnel or a telemetry agent sends from that port to the same address, without a pause.
-Every record of the difference was lost, and the datagrams can be the same. So a tier that never translates the first refuses the second for ever, with no way for its host to know why. This argument has not been checked independently.
+Every record of the difference was lost, and the datagrams can be the same. So a tier that never translates the first refuses the second for ever, with no way for its host to know why.
+
+An independent reading does not accept this for the whole entry. The two runs look alike only if the far end is silent. An old client that goes on sending does so to the VIP, and a tunnel's peer to a pool address, so the tier could often tell.
+Nor need every record be lost with the log and the switches: the NAT log, if it is on, names each VIP's backends on the instances' disks.
 
 ## Tests
 - Expected to fail: the case `former-backend:no-survivor` in `tools/promises/cases/former_backends.py`

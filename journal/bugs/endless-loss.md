@@ -23,5 +23,7 @@ Let a switch's socket overflow for an instant in every timeout, from a death unt
 Every node has seen the same, so it either passes both packets or refuses both. To pass remaps the first run's flow. To refuse, whatever *t* is, refuses every new flow once for as long as the losses last,
 and a stub resolver, which uses a new port for each try, is then never served. So a system can bound the refusals or rule out the remap, but not both. Only the length of the bound is a choice.
 
+An independent reading could not break that. It covers only packets that no process has seen, and not those that a switch sheds, so this stays a bug.
+
 ## Tests
 - Expected to fail: `a_dead_owners_flow_is_refused_however_long_its_packets_are_shed` in `crates/flows/tests/slot/losses.rs`

@@ -36,6 +36,7 @@ Such a client never gets the backend that still sends to it. That backend's pack
 ### Why a VIP with one backend has no fix yet
 If the backend serves two VIPs there is none. Take two runs, in which the dead flow was to the one and to the other. The backend's packets are the same in both, and so is the client's new packet to the first VIP.
 So an heir that lets it in passes the second VIP's stream under the first one's address, in the second run. That is the test which is expected to fail.
+An independent reading found a way round this argument. The successor sees the port to which the old stream goes, so it could show the backend another port for the new flow, as it [already does](../../docs/design/balancing.md#two-vips-with-one-backend) for a client of two VIPs. That was not built.
 
 To let the client in if that backend serves no other VIP is not sound. A flow keeps its backend when the configuration changes, so the backend may have been another VIP's when the stream began. The heir sees the same packets and the same configuration
 either way, and would pass the other VIP's stream under this one's address. A fix needs the log to remember which VIPs each backend has ever served. That was built in 607dd8c3 and 3267a22b, and undone.

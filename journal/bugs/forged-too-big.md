@@ -27,7 +27,8 @@ Take two runs. In one a tenant has a narrow link, and its router sends the error
 | Drop it. | The honest tenant's large packets vanish, against RFC 5508 REQ-5. |
 | Keep the figure, and fragment that flow's packets itself. | It fragments what forbids it, against RFC 4787 REQ-13, and so misleads a server that is probing the path. |
 
-This argument has not been checked independently.
+An independent reading does not accept this as a limit. The third choice harms only the tenant that sent the error, where the first harms its neighbours, so it is a choice between two promises.
+There is also a fourth, for new flows: once a tenant has sent such an error, give the others another public address towards that server.
 
 ## Tests
 - Expected to fail: the case `too-big:neighbour` in `tools/promises/cases/too_big.py`

@@ -32,7 +32,10 @@ The same was built for the first way: a range that went to a narrower or a wider
 and it is how an operator keeps hosts out of a named tenant's range, or names their sender after a removal.
 
 Take two runs with the same commands and the same packets. In one the customer stays, and in the other a new one has been connected behind the same gateway. No node can tell them apart, so the flows end in both or in neither.
-The range may even change hands with no change of its route, and then there is no moment at which they could end. This argument has not been checked independently.
+The range may even change hands with no change of its route, and then there is no moment at which they could end.
+
+An independent reading accepts this for a range whose route does not change, but the entry is about one whose route does. There the operator knows which run it is, and is at the keyboard.
+The change could be refused until the command says whether the flows are to go on. So this stays a bug.
 
 ## Tests
 - `an_old_entry_in_speaks_for_keeps_no_flows_for_a_ranges_next_holder` in `crates/protocol/tests/rules/gateways.rs`
