@@ -14,7 +14,8 @@ mechanism = "The test rigs"
 
 ## How it showed
 Independent tests of 2c715550 ran 44,686 fresh seeds, and repeated the failures that nobody had traced. They put these down to the checkers. A later reading found the code of each unchanged.
-The seeds are those of 2c715550 or earlier, and may take other courses now. Those with a star need `run_sending(Class::Query, …)`.
+The seeds are those of 2c715550 or earlier. At 49c57847, 173001000093800050 and 10304500001082018246 still fail, and so does 10411001000094400912, which has the first row's symptom.
+The other seeds with no star pass there, which shows only that they take other courses. Those with a star need `run_sending(Class::Query, …)`, and were not replayed.
 
 ## Causes
 
@@ -29,6 +30,7 @@ The seeds are those of 2c715550 or earlier, and may take other courses now. Thos
 | `judge_cause` | It counts a late SYN, which waits for the NAT log, before a refusal that left meanwhile. | 42000001094403404, 5123250001094406711 |
 | `Traffic::read` | It pairs a refusal with the wrong packet once the 16-bit identification has wrapped. This is inferred. | 5142000001993200298* |
 | `pairRefusals` in the audit | If one missing packet has no refusal, it calls the refused ones of that flow lost too. See [lost-at-vip](lost-at-vip.md). | 310153 of `audit:mixed` |
+| The audit | By reading, it takes the keep-alives that follow an inexact reset for corrupted packets. | |
 | The recorder of the fleet's cases | A flow whose answer was lost with a switch never counts as timed out, so the error for it is taken for a reset. | |
 
 ## Tests

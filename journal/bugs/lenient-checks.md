@@ -28,6 +28,10 @@ An independent reading of 2c715550 listed the checks that had been loosened, or 
 | The seeds | None has the default `dns_ntp`, or padded bundles. | Add a kind of seed. |
 | The audit | A successor's wrong reset of a repeated SYN | Record which packet a reset answers. |
 | The runner | A dead owner's port that serves the same server again too soon | Apply the hold-down to a dead owner's UDP ports. |
+| The audit | It takes a successor's second ICMP error for a refusal, which can excuse a lost packet. | Count such errors apart, as the simulator does. |
+| `receive_repeat` in the promises' rig | A second error that comes any time late | Bound its delay. |
+| The limit on copies of barrier pings in a turn | `sent < REPEATS_PER_TURN` can be taken out, and no test fails. | Add a test with copies. |
+| `a_switch_that_waits_for_its_core_leaves_room_for_a_whole_hold_within_50_ms` | It passes with a lower threshold for the second step of the linger, for a reason that is not known. | Trace that. |
 | `age/tenures.rs` | Eighteen races and five mutants of this code were deleted, and the code still runs. | Delete the code, or put the tests back. |
 
 ## What was on that list, and is not here

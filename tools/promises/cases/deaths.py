@@ -144,7 +144,7 @@ def dns_socket(with_leader: bool = False) -> None:
         expect(served == 500, f"{served} of 500 were served when they tried again")
 
 
-@case("forward-opens", "N40", 35, "forward-never-opens")
+@case("forward-opens", "N40", 30, "forward-never-opens")
 def forward_opens() -> None:
     """A port that is forwarded just after a failover takes new clients, though one has sent to it all along."""
     port, early, late = (PUBLIC, 51820), ("11.0.0.1", 9), ("11.0.0.2", 9)
@@ -153,7 +153,7 @@ def forward_opens() -> None:
             t.signal("KILL", "instance-0")
             sleep(4)
             t.must(f"config add-vip {PUBLIC}:51820 172.16.0.9:5182")
-            sleep(23)  # the port is watched for three timeouts, since somebody sends to it
+            sleep(18)  # a successor may guard the port for two timeouts
             t.burst(OUTSIDE, [udp(late, port)])
         served = {it.src for it in passed(t.seen, BACKENDS, UDP)}
         expect(served == {late}, f"the forward served {served or 'nobody'}")
