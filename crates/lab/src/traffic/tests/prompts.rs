@@ -89,7 +89,7 @@ fn so_is_one_for_a_syn_that_its_server_takes() {
 }
 
 /// How many packets are found corrupted if the sender of the first reset, or else of the first data, gets so many keep-alives.
-fn with_keep_alives(after_reset: bool, count: usize) -> u64 {
+fn with_keep_alives(after_reset: bool, count: usize, change: fn(Parts) -> Vec<Parts>) -> u64 {
     let (mut bench, (done, was_done)) = (Bench::new(|_| {}).start(), std::sync::mpsc::channel());
     let mut done = Some(done);
     bench.defect = Box::new(move |transit: Transit| {
@@ -100,7 +100,7 @@ fn with_keep_alives(after_reset: bool, count: usize) -> u64 {
         done.send(()).unwrap();
         let keep_alive =
             with_header(prompt_for(input), |tcp| (tcp.sequence_number, tcp.window_size) = (7, 0xFF00));
-        [sound(transit), vec![keep_alive; count].concat()].concat()
+        [sound(transit), vec![keep_alive; count].concat().into_iter().flat_map(change).collect()].concat()
     });
     bench.run_ms(1000);
     was_done.try_recv().expect("no such packet was sent");
@@ -110,7 +110,18 @@ fn with_keep_alives(after_reset: bool, count: usize) -> u64 {
 #[test]
 fn only_a_reset_earns_keep_alives_and_only_three() {
     assert_eq!(
-        [(true, 3), (true, 4), (false, 1)].map(|(reset, count)| with_keep_alives(reset, count)),
+        [(true, 3), (true, 4), (false, 1)]
+            .map(|(reset, count)| with_keep_alives(reset, count, |it| vec![it])),
         [0, 1, 1]
     );
+}
+
+#[test]
+fn a_keep_alive_for_other_ends_or_on_another_side_is_corrupted_and_so_is_a_fourth_with_another_number() {
+    let changes: [fn(Parts) -> Vec<Parts>; 3] = [
+        |it| with_header(it, |tcp| tcp.destination_port ^= 1),
+        |it| vec![Parts { side: if it.side == Side::Outside { Side::Tenants } else { Side::Outside }, ..it }],
+        |it| [vec![it.clone(); 3], with_header(it, |tcp| tcp.acknowledgment_number ^= 1)].concat(),
+    ];
+    assert_eq!(changes.map(|change| with_keep_alives(true, 1, change)), [1; 3]);
 }
