@@ -31,6 +31,8 @@ With one switch at 3 Mpps and three instances, in one run each on a busy host:
 **What is left** is that delay, which should be under 50 ms. It has not been traced. The packets that were numbered before the worker fell silent are still dropped in one turn, and can be 120 ms of its work.
 A switch that hears of a successor before its table has the fence also still drops the whole queue at once.
 
+In a later run at 4 Mpps, on a machine with over twice as many runnable threads as cores, the delay was 139 ms, and the switch shed 4,610 packets. Whose those were was not traced.
+
 ## Cost
 After a long queue, each successor is told that all its new slots may have lost a packet just before it began, since nobody has looked which did.
 An owed packet now waits for the successor's window like any other, so an overloaded successor may shed it.

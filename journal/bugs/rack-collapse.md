@@ -18,7 +18,7 @@ In an independent test 200 switches and 40 instances shared six cores at 40,000 
 This is inferred. One worker processed 46 packets a second in 39 turns, beside 2,270 datagrams. So `Overload::packets_per_turn` seems to fall to one, and stalled links cost more than they carry.
 
 ## Fix
-None has been tried. A turn should have a least number of packets, whatever its other work costs.
+None has been tried. [Early shedding](../decisions/early-shedding.md) does not act at so low a rate. A turn should have a least number of packets, whatever its other work costs.
 
 ## Tests
 It has none, since it needs 240 processes on cores of their own.

@@ -5,7 +5,7 @@ status = "mended"
 # retried-checks: repeated health checks were counted wrongly
 
 ## How it showed
-By reading, in an independent check of the fix of [shed-checks](shed-checks.md). It was not seen on real processes.
+By reading, in an independent check of the fix of [shed-checks](shed-checks.md). A later test showed it on real processes with no overload: after a dead switch was forgotten, one instance that could not reach a backend took it out for all. With the fix that case held.
 
 ## Cause
 Each round's check was repeated by itself, so up to 30 could be under way for one backend. Once the loss ended they all reported in the same interval, and one silent interval counted as three failures. So did one moment of resets.
@@ -16,6 +16,7 @@ A repeat reports only a pass, or its thirtieth timeout. So each round gives at m
 A check is repeated for as long as the configuration has that very check.
 
 ## Cost
+Repeats that pass still count one by one, so a backend that is down can come back after one interval of answers, and not two.
 A silent backend goes on being sent repeats for up to 30 intervals after a loss has ended. While packets are lost, a backend that resets is found only by first attempts, and so later in proportion to the loss.
 
 ## Tests

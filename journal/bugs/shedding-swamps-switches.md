@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "medium"
-breaks = ["D40", "D41"]
-harm = "lost packets"
-summary = "An overloaded worker can overload its switches, so that packets wait for seconds and are lost uncounted."
-when = "A worker is overloaded, and its switches have little time to spare."
-effect = "Throughput halves, packets wait up to 2 s, and most losses show only as drops at the switches' sockets."
-remedy = "Scale up, and give the switches more cores."
+status = "mended"
 +++
 
 # shedding-swamps-switches: an overloaded worker overloaded its switches
@@ -18,10 +11,15 @@ An independent test offered one worker half as much again as it could carry, thr
 A packet that waits is hashed twice, copied, ranked and counted by itself, which costs several times as much as to pass it. So the switches fell behind, and their sockets of 64 MiB became the queue. Any wait there passed for a stall, and earned grace.
 
 ## Fix
-A switch that is running and behind should shed the excess before it copies or ranks it.
+A switch that is short of time [sheds early](../decisions/early-shedding.md), the heaviest senders first.
 
-## A fix that is not merged
-Commit 1855e7c2 mends this, by single runs on six cores. It has not passed the simulator's seeds or the main job. It also has a switch that is behind shed all senders alike, which changes D39.
+With eight switches on two cores and one worker on a third, [up to twice the worker's capacity](../decisions/early-shedding.md#what-comes-out) was offered. No packet waited for over 156 ms, no socket overflowed, and every missing packet was counted as shed.
+The original case needs eight idle cores, and was not run again as it stands.
+
+## Cost
+Such a switch sheds packets that have not waited 50 ms, which is an exception to D39. [The decision](../decisions/early-shedding.md#what-it-costs) has the rest.
 
 ## Tests
-It has none yet.
+- `a_switch_that_is_short_of_time_sheds_an_overload_without_a_queue_and_tells_its_worker_so` in `crates/protocol/tests/backlog.rs`
+- `it_sheds_only_the_heaviest_sender_if_that_is_enough` in `crates/protocol/tests/backlog.rs`
+- `but_it_sheds_nothing_for_a_silent_worker_or_for_the_backlog_of_a_stall` in `crates/protocol/tests/backlog.rs`

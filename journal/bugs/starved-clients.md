@@ -14,6 +14,8 @@ The vote for a flood left the backends' packets out, so the clients won it, and 
 A party is no flood if the backends send over twice as many packets as it does, and ceases to be one at three times. It also loses its lane, and nobody gets one for a second, if the ordinary lane has to shed and is the longer of the two.
 So a lane can now be starved only if its party has more waiting than all the others together.
 
+In the same case all of the light senders' packets then passed, and 38% of all packets.
+
 ## Cost
 A flood that is under half of the backends' traffic gets no lane. It is still shed first if it is the heaviest sender.
 

@@ -19,7 +19,7 @@ A waiting packet is charged 16 bytes beside its own. It takes 35, or 67 just aft
 
 ## Fix
 A queue's index now grows by a quarter and does not double, so a waiting packet takes at most 43 bytes beside its own. That keeps a queue within twice what it is charged.
-Rings are still not charged, and take up to 4 MiB for each worker of the host.
+Rings are still not charged, and take up to 4 MiB for each worker of the host. In the same case the switch then grew from 33 MiB to 117 with its store full, and to 178 as the instances woke, so the entry stays open.
 
 ## Tests
 `a_queue_of_short_packets_takes_no_more_than_twice_what_it_is_charged` in `crates/protocol/src/overload/queue.rs` passes. The whole has no quick test.

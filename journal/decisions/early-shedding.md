@@ -31,6 +31,34 @@ All runs are single, on a machine whose other work changed the tier's capacity b
 
 To shed before the hash would save about a quarter more. It was left out, since it cannot tell an overloaded worker's packets from the others.
 
+## What comes out
+Each rate was offered for two seconds, in this order, as 64-byte packets in edge bundles, by rings. The rates are of the second second, and the delays are the longest of both.
+These are single runs of an optimised build with no link-time or profile-guided optimisation, on a machine with about twice as many runnable threads as cores. They show a shape, and are no benchmark.
+
+**Separate cores:** eight switches on two cores, and one worker on a third. The sender could offer no more than 9 Mpps.
+
+| offered, Mpps | 2.0 | 4.0 | 6.0 | 6.9 | 8.1 | 7.7 | 6.0 | 4.0 | 1.9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| came out, Mpps | 2.0 | 3.4 | 3.7 | 3.3 | 4.8 | 5.8 | 3.9 | 3.8 | 1.9 |
+| longest delay, ms | 9 | 156 | 136 | 43 | 48 | 52 | 155 | 129 | 107 |
+
+**Shared cores:** 25 switches and three workers on two cores, with the scheduler. The tier carried only about 2 Mpps at the time. The checker's socket overflowed, and lost 9% of what came out.
+
+| offered, Mpps | 2.0 | 4.0 | 6.0 | 8.0 | 12.0 | 8.0 | 6.0 | 4.0 | 2.0 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| came out, Mpps | 1.6 | 1.6 | 0.9 | 1.3 | 0.7 | 1.4 | 2.3 | 1.8 | 1.8 |
+| longest delay, ms | 391 | 460 | 604 | 498 | 403 | 404 | 328 | 353 | 182 |
+
+**A burst on shared cores,** in the same tier. The two runs were at different times. In the first the scheduler had a session of its own, and took a sixth of the cores. The second was of a build that lacked the rule that a few shed packets prolong nothing.
+
+| | before, Mpps | burst | came out in it | came out afterwards |
+| --- | --- | --- | --- | --- |
+| 2c715550 | 4.0 | 9.5 for 2 s | 0.3 to 0.5, 12 s late | 0.3, for all of the next 6 s |
+| with early shedding | 3.5 | 8.6 for 3 s | 0.3 to 0.8, up to 3 s late | 3.3 in the first second, and all 3.5 in the next, within 84 ms |
+
+So the collapse no longer outlasts its cause. But the aim of nine tenths of the capacity within 250 ms, at three times that capacity, is **missed on shared cores**.
+Links by UDP, 200 switches, and a scale during the overload were not measured.
+
 ## What it costs
 - **Packets are shed that have not waited 50 ms,** which D39 rules out. That happens only on a switch that is short of time, and only once the link's packets are overdue.
 - A worker that stalls or dies while it is behind, on such a host, has its packets shed for up to 750 ms, where they used to be kept.
