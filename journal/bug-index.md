@@ -435,8 +435,10 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [shared-core](bugs/shared-core.md): a worker that shares its core is never shed for, and its packets wait without bound
 - [shared-destination](bugs/shared-destination.md): an overload that moves to a shared core delays packets by over 250 ms
 - [shed-after-cut](bugs/shed-after-cut.md) (**open**): a switch sheds packets just after a partition has healed
+- [shed-after-relief](bugs/shed-after-relief.md) (**open**): packets are shed just after a scale has relieved the workers
 - [shed-after-rest](bugs/shed-after-rest.md): a packet was shed for an overload that had ended
 - [shed-without-overload](bugs/shed-without-overload.md): a packet was shed for a worker that was not overloaded
+- [shedding-swamps-switches](bugs/shedding-swamps-switches.md): an overloaded worker overloaded its switches
 - [short-stalls](bugs/short-stalls.md): a few short stalls in a row shed packets that the worker could carry
 - [slow-backlog](bugs/slow-backlog.md) (**open**): a backlog of over 4.8 s takes longer than 400 ms to leave
 - [slow-link-unsaid](bugs/slow-link-unsaid.md): the status named no problem while an instance's packets took seconds
@@ -750,7 +752,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
-- [shedding-swamps-switches](bugs/shedding-swamps-switches.md) (**open**): an overloaded worker overloaded its switches
 - [slow-take-up](bugs/slow-take-up.md): the router was taken to have a route before it must have had one
 - [stale-pin](bugs/stale-pin.md): a thread could undo the placement of a scheduler that had just woken
 - [status-calls-live-dead](bugs/status-calls-live-dead.md): after a power cut the status called running nodes dead
