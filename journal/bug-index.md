@@ -734,7 +734,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [deaf-roll-call](bugs/deaf-roll-call.md): coordinators depose each other for as long as a roll call holds up a fence
 - [death-stalls-switches](bugs/death-stalls-switches.md) (**open**): an instance's death stopped every switch
 - [deposed-leaders](bugs/deposed-leaders.md) (**open**): a large tier's leader is deposed with no fault
-- [evening-less-steady](bugs/evening-less-steady.md) (**open**): the main job may have become less steady
+- [evening-less-steady](bugs/evening-less-steady.md) (**open**): the main job has become less steady
 - [forget-ends-quarantine](bugs/forget-ends-quarantine.md): to forget a dead switch let a dead owner's flows be remapped
 - [forgotten-by-all](bugs/forgotten-by-all.md): only running nodes remembered that a switch had gone
 - [former-backends-freeze](bugs/former-backends-freeze.md): one change of backends froze every node for seconds
