@@ -355,7 +355,10 @@ fn delay_of_answers(cx: &Context) -> Duration {
 
 /// A backend's silence counts only if the tier is known to have neither lost nor delayed its answers in the last `span`.
 fn may_lose_answers(span: Duration, cx: &Context) -> bool {
-    delay_of_answers(cx) > SWITCH_IS_SILENT_AFTER || cx.losses.is_any_within(cx.now, span)
+    delay_of_answers(cx) > SWITCH_IS_SILENT_AFTER
+        || cx.losses.is_any_within(cx.now, span)
+        // What it was to answer may never have left.
+        || cx.link_full_at.is_some_and(|at| cx.now - at <= span)
 }
 
 /// Whether a packet is a DNS or NTP query whose flow's backend takes no new connections, while another does.

@@ -198,6 +198,23 @@ fn but_not_while_the_tier_may_be_shedding_its_answers() {
 }
 
 #[test]
+fn nor_while_a_full_link_may_be_dropping_what_it_was_to_answer() {
+    let is_reset = [false, true].map(|is_full| {
+        let mut tier = Tier::new(&before());
+        connect(&mut tier, CLIENT);
+        tier.configure(&replaced(None));
+        for wait_ms in [200, 400, 800, 1600, 3200, 1400] {
+            assert_eq!(tier.balances(&request()), BACKEND);
+            tier.cx.link_full_at = is_full.then_some(tier.cx.now);
+            tier.wait(MILLISECOND * wait_ms);
+            tier.expire();
+        }
+        !tier.notices().is_empty()
+    });
+    assert_eq!(is_reset, [true, false]);
+}
+
+#[test]
 fn a_segment_that_was_overtaken_is_not_taken_for_a_sign_of_that() {
     let mut tier = Tier::new(&before());
     connect(&mut tier, CLIENT);
