@@ -16,6 +16,7 @@ It was [known when the rescue of overloaded workers was designed](../decisions/r
 
 ## Cause
 If the leader dies between a release and its flip, those slots' packets go through their source's queue until the destination has redirected the switches.
+It does that only 40 ms after it has taken the slots, since the flip usually comes sooner and costs far less. To redirect at once after a move from an overloaded source has not been tried: with 200 switches its cost must be measured first.
 
 ## Tests
-None has been written yet.
+Expected to fail: `nor_does_the_leaders_death_delay_the_slots_that_were_moving_by_over_50_ms` in `crates/sim/tests/races/overload/hand_overs.rs`

@@ -30,7 +30,7 @@ The other has had three tries in a row aborted so, and its slots must move in th
 
 ## Cost
 One comparison for each packet, not measured. At the shipped program's cost of a packet, 5 ms is over 10,000 of them, so the limit is not reached.
-A move that meets a surge or a stall is tried again 10 ms later, three times at most. If the fourth try meets one too, its packets can take about 60 ms.
+A move that meets a surge or a stall is tried again 10 ms later, three times at most. If the fourth try meets one too, its packets [can take about 60 ms](surge-in-every-try.md).
 
 ## Tests
 In `crates/sim/tests/races/delays.rs`: `a_burst_for_another_slot_does_not_prolong_a_hold` for the first cause, and `a_step_in_traffic_during_a_hold_delays_no_packet_by_over_50_ms` for the second.

@@ -19,7 +19,7 @@ Three other networks are searched as soon as the pinged one has found less than 
 
 ## Cost
 A tenant that drops large pings can have a neighbour's packets fragmented, until some other network has had a large ping answered.
-Packets that may not be fragmented are still lost in the five seconds or so that the second search takes, and for good if only one network behind the link answers pings. The route's `mtu` is for that.
+Packets that may not be fragmented are still lost in the five seconds or so that the second search takes, and [for good](narrow-link-one-answers.md) if only one network behind the link answers pings.
 
 ## Tests
 - `a_worker_that_is_given_slots_loses_no_tenants_first_large_packet_at_a_narrow_link` in `crates/protocol/src/next_hop/tests.rs`

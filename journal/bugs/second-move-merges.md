@@ -18,4 +18,4 @@ It was [known when the side queue was designed](../decisions/side-queue.md).
 A moved slot's backlog waits in a queue beside the destination's own packets. A move away from that destination merges the two.
 
 ## Tests
-None has been written yet.
+Expected to fail: `that_delays_none_of_the_workers_own_flows_by_over_50_ms` in `crates/sim/tests/races/backlogs/side_queue.rs`

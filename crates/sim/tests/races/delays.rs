@@ -387,23 +387,39 @@ fn a_raised_deadline_has_no_packet_wait_for_a_destination_that_has_stalled() {
     script.end();
 }
 
-/// Every hold meets the same surge.
 #[test]
 fn a_slot_moves_in_the_end_though_every_try_is_too_long() {
+    let delay = delay_with_a_surge_in_every_hold(120);
+    assert!(delay < ms(50), "{delay:?}");
+}
+
+// Known issue: journal/bugs/surge-in-every-try.md
+#[test]
+#[should_panic(expected = "the fourth try delayed a packet")]
+fn nor_does_a_larger_surge_in_every_try_delay_a_packet_by_over_50_ms() {
+    let delay = delay_with_a_surge_in_every_hold(300);
+    assert!(delay < ms(50), "the fourth try delayed a packet by {delay:?}");
+}
+
+/// The slot that is held gets so many packets as each hold begins.
+fn delay_with_a_surge_in_every_hold(packets: usize) -> Duration {
     let mut script = Script::with(Setup { packet_cost: us(100), ..Setup::plain(2) });
-    let flows = begin_a_long_hold(&mut script);
+    let flows = [0, 1].map(|slot| script.world.traffic.open(SlotId(slot), true, false));
+    script.wait(s(1)).silence_the_next_hop().skip(ms(1)).grow().world.checker.allow_any_delay();
     let count = |script: &Script, word| script.world.transcript.to_string().matches(word).count();
     let (mut holds, until) = (0, script.world.now + s(2));
     while script.world.now < until {
         if count(&script, " holds ") > holds {
             holds += 1;
-            assert_eq!(script.world.pace(200, |traffic, nth| traffic.talk(flows[nth % 2], CLIENT)), Ok(()));
+            let held = flows[script.world.cluster().moves.values().next().unwrap().of.slots[0].index()];
+            assert_eq!(script.world.pace(packets, |traffic, _| traffic.talk(held, CLIENT)), Ok(()));
         }
         flows.iter().for_each(|&flow| script.world.traffic.talk(flow, CLIENT));
         script.wait(ms(2));
     }
     assert_eq!((count(&script, " resumes "), script.serving()), (3, vec![0, 1]));
     script.end();
+    script.world.checker.longest_delay
 }
 
 /// The path from the source may be as long as the deadline, and nothing shows that it is not.

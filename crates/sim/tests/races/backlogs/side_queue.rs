@@ -54,6 +54,16 @@ fn its_slots_may_move_again() {
     finish(script);
 }
 
+// Known issue: journal/bugs/second-move-merges.md
+#[test]
+#[should_panic(expected = "waited behind the moved backlog")]
+fn that_delays_none_of_the_workers_own_flows_by_over_50_ms() {
+    let (mut script, moved) = with_side_queues(3);
+    let its_own = Vec::from_iter((0..16).map(SlotId).filter(|slot| !moved.contains(slot)));
+    let delay = longest_delay(script.begin(Goal::Fill(InstanceId(2))), &its_own, s(2));
+    assert!(delay < ms(50), "its own packet waited behind the moved backlog for {delay:?}");
+}
+
 #[test]
 fn its_worker_may_stall() {
     let (mut script, _) = with_side_queues(3);

@@ -75,6 +75,10 @@ fn an_overloaded_source_that_releases_many_slots_keeps_serving_though_its_datagr
 /// delay of a packet that came once its slot had moved, of the slots that moved `after` so long, and how many packets were
 /// shed from the command on.
 fn rescue(after: Duration, fault: impl FnOnce(&mut Script)) -> (Duration, u64) {
+    rescue_for(after, 1000 + 3 * after.as_millis() as usize, fault)
+}
+
+fn rescue_for(after: Duration, within_ms: usize, fault: impl FnOnce(&mut Script)) -> (Duration, u64) {
     let setup = Setup { packet_cost: us(150), threads: vec![1; 10], ..Setup::plain(256) };
     let mut script = Script::silent(setup, 0);
     operator::achieve(&mut script.world, &Goal::Scale(3)).unwrap();
@@ -89,7 +93,7 @@ fn rescue(after: Duration, fault: impl FnOnce(&mut Script)) -> (Duration, u64) {
     let (shed, counts_from) = (script.shed(), script.world.now + after);
     script.world.transcript = Transcript::new(Detail::Packets);
     fault(&mut script);
-    send(script.begin(Goal::Scale(10)), 1000 + 3 * after.as_millis() as usize);
+    send(script.begin(Goal::Scale(10)), within_ms);
     assert_eq!((script.serving().len(), script.world.cluster().running().is_none()), (10, true));
 
     let (mut read, mut moved_at, mut longest) = (BTreeMap::new(), BTreeMap::new(), None);
@@ -125,4 +129,14 @@ fn a_new_leader_paces_the_rest_of_a_rescue() {
     let (longest, _) = rescue(ms(500), |script| _ = script.at(Cue::Released, LEADER, Harm::Crash, FOR_GOOD));
     println!("MEASURE rescue with a new leader {longest:?}");
     assert!(longest < ms(15), "{longest:?}");
+}
+
+// Known issue: journal/bugs/leader-dies-in-rescue.md
+#[test]
+#[should_panic(expected = "went through its source's queue")]
+fn nor_does_the_leaders_death_delay_the_slots_that_were_moving_by_over_50_ms() {
+    let (longest, _) = rescue_for(Duration::ZERO, 2500, |script| {
+        _ = script.at(Cue::Released, LEADER, Harm::Crash, FOR_GOOD)
+    });
+    assert!(longest < ms(50), "a moved flow's packet went through its source's queue, and took {longest:?}");
 }
