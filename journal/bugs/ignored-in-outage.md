@@ -21,7 +21,7 @@ The leader knows that a next hop ignores a spare only if it has seen it answer a
 To fill no spare during an outage would let a next hop that has died for good keep the tier from growing.
 
 Commit 9d3d1b0f has part of a fix: it covers both restarts, but still fills a spare that joins during the outage if there is no other.
-It is not merged, because that commit and 09de829f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet, and that loss has not been traced.
+It has yet to be merged. The lost packet for which it was once left out [was the test's own](shared-check.md#fix).
 
 ## Tests
 - Expected to fail: `an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled` in `crates/sim/tests/races/size/destinations.rs`

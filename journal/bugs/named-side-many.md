@@ -21,8 +21,8 @@ With 60 mute next hops it was emptied after 34 s.
 A worker's report names only the first 64 silent next hops. The leader takes a full list for the loss of the whole side (`names_all` in `detector/sides.rs`), so the sound workers seem to have lost it too.
 
 ## Fix
-Commit 9d3d1b0f has one, which was never compiled: a worker whose list is full also names, for each side, the next hop that answers best.
-It is not merged, because that commit and 09de829f together make `a_flow_that_fails_over_does_not_overtake_what_is_held_for_order_of_it` lose a packet. That loss has not been traced.
+Commit 9d3d1b0f has one: a worker whose list is full also names, for each side, the next hop that answers best.
+It has yet to be merged. The lost packet for which it was once left out [was the test's own](shared-check.md#fix).
 
 ## Tests
 - Expected to fail: `nor_does_it_matter_how_many_of_them_answer_nobody` in `crates/protocol/src/coordinator/detector/sides.rs`

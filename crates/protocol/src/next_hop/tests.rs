@@ -225,16 +225,18 @@ fn a_narrow_link_is_found_for_every_tenant_behind_it() {
     assert_eq!(tenants_behind_one_next_hop([1300, 1300])[15..], [[false; 2]; 45]);
 }
 
-/// Ten tenants are behind a link of 1,400 bytes, and the last answers no pings. The worker has had no packet for any. After so
+/// Ten tenants are behind a link of 1,400 bytes, and those from this VNI on answer no pings. The worker has had no packet for any. After so
 /// many seconds it gets one of 1,400 bytes for each. Returns the largest outer packet that leaves, and how many are refused.
-fn first_large_packets_behind_a_narrow_link(seconds: u64, flags: u16) -> (usize, usize) {
+fn first_large_packets_behind_a_narrow_link(seconds: u64, flags: u16, deaf_from_vni: u32) -> (usize, usize) {
     let route = "{ prefix = '10.0.0.0/24', via = ['127.0.0.1:4789'], mac = '02:00:00:00:00:07' }";
     let tenants = config(&String::from_iter(
         (10..20).map(|vni| format!("tenants.t{vni} = {{ vni = {vni}, routes = [{route}] }}\n")),
     ));
     let mut egress = Egress::new(&tenants, 1400);
     egress.note_mtu(hop(1), 1500);
-    ping(&mut egress, 0..seconds, |_, datagram| 28 + datagram.len() <= 1400 && vni_of(datagram) != 19);
+    ping(&mut egress, 0..seconds, |_, datagram| {
+        28 + datagram.len() <= 1400 && vni_of(datagram) < deaf_from_vni
+    });
     let [source, destination] = ["192.0.2.1:443", "10.0.0.1:1000"].map(|it| it.parse().unwrap());
     let mut packet = Packet { source, destination, transport: Transport::Udp, payload: &[0; 1372] }.to_vec();
     packet[6..8].copy_from_slice(&flags.to_be_bytes());
@@ -247,9 +249,17 @@ fn first_large_packets_behind_a_narrow_link(seconds: u64, flags: u16) -> (usize,
 
 #[test]
 fn a_worker_that_is_given_slots_loses_no_tenants_first_large_packet_at_a_narrow_link() {
-    let (largest, refused) = first_large_packets_behind_a_narrow_link(7, 0);
+    let (largest, refused) = first_large_packets_behind_a_narrow_link(7, 0, 19);
     assert!((1200..=1400).contains(&largest) && refused == 0, "{largest} bytes, {refused} refused");
-    assert_eq!(first_large_packets_behind_a_narrow_link(15, ipv4::DONT_FRAGMENT), (0, 10));
+    assert_eq!(first_large_packets_behind_a_narrow_link(15, ipv4::DONT_FRAGMENT, 19), (0, 10));
+}
+
+// Known issue: journal/bugs/narrow-link-one-answers.md
+#[test]
+#[should_panic(expected = "was sent into the narrow link")]
+fn nor_one_that_may_not_be_fragmented_if_only_the_pinged_tenant_answers() {
+    let (largest, _) = first_large_packets_behind_a_narrow_link(25, ipv4::DONT_FRAGMENT, 11);
+    assert!(largest <= 1400, "a packet of {largest} bytes was sent into the narrow link");
 }
 
 #[test]
