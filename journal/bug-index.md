@@ -264,6 +264,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [rollback-remap](bugs/rollback-remap.md): in format 9, nobody was told of a switch's drops
 - [slow-copy](bugs/slow-copy.md): a full, busy slot does not leave a slow host that is to exit
 - [slow-link](bugs/slow-link.md): a full link from a switch to one instance delays the switch's packets for all the others
+- [surge-in-every-try](bugs/surge-in-every-try.md) (**open**): a source aborts only three long holds in a row
 - [unauthenticated-envelope](bugs/unauthenticated-envelope.md): a forged piece spoils a switch's datagram to an instance
 - [unlisted-path](bugs/unlisted-path.md): a switch probes no path to a worker that its table lacks
 
@@ -357,6 +358,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [moved-mtu](bugs/moved-mtu.md): a new instance does not know the MTU that the tier has found
 - [mtu-forgotten](bugs/mtu-forgotten.md): a short cut makes a worker forget a path's MTU
 - [mtu-spreads](bugs/mtu-spreads.md): one instance's stale MTU spread to the whole tier
+- [narrow-link-one-answers](bugs/narrow-link-one-answers.md) (**open**): one tenant's word cannot show that a link is narrow
 - [narrow-link](bugs/narrow-link.md): behind a narrow link, a scale lost tenants' large packets
 - [neighbour-churn](bugs/neighbour-churn.md): unrelated neighbour entries starve every path
 - [neighbours-closed-port](bugs/neighbours-closed-port.md): one tenant's closed port refused another tenant's clients
