@@ -18,7 +18,7 @@ In an independent test at 2c715550 with 32,768 backends, one backend that went d
 Each verdict rebuilds the whole policy, on every packet thread.
 
 ## A fix to try
-Rebuild only the VIPs of that backend.
+Rebuild only the VIPs of that backend. Commit 1670c4c5 does, and the case below passes with it. It is not merged, since it has not been through the races and the seeds.
 
 ## Tests
 - Expected to fail: the case `largest:verdict` in `tools/promises/cases/largest_tiers.py`
