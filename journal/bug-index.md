@@ -102,6 +102,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checks-starved](bugs/checks-starved.md): repeats of silent backends' checks kept other backends from being checked
 - [dear-large-vip](bugs/dear-large-vip.md) (**open**): each new flow at a VIP hashes all its backends
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
+- [flap-backend](bugs/flap-backend.md) (**open**): repeated health checks pass together
 - [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
 - [forwarded-hold-down](bugs/forwarded-hold-down.md): a new port forward ignored its port's hold-downs
