@@ -21,10 +21,15 @@ use ferry_wire::{Network, Side, SlotId, Time};
 use crate::aliases::Aliases;
 use crate::key::{Key, Tuple, Way};
 use crate::record::Record;
+use crate::reply::TokenBucket;
 use crate::{Context, Policy};
 
 /// About 200 MB. Beyond that the oldest become urgent.
 const MOST_NOTICES: usize = 1 << 20;
+/// The code of an error from a VIP which does not know that this port had a flow. It is *host administratively prohibited*.
+pub(crate) const POSSIBLE_LOSS: u8 = 10;
+/// Each takes a hash of every port, so a worker spends about 2% of its time on them at most.
+const SEARCHES_PER_S: u32 = 20;
 /// Long enough to outlast a burst of losses, and well before the client can be admitted.
 const REPEAT_AFTER: Duration = Duration::from_millis(300);
 /// After a stall of the worker, the client's port may be another socket's.
@@ -42,6 +47,7 @@ pub struct Notices {
     repeats: VecDeque<(Time, Id)>,
     last_number: u32,
     urgent: VecDeque<Notice>,
+    searches: TokenBucket,
     /// How many flows have opened that may have taken the place of a lost one, whose client could not be told.
     pub(crate) opened_in_doubt: u64,
 }
@@ -160,6 +166,18 @@ impl Context {
     /// Tells the client that sends UDP with this key, at once, that it has no flow.
     pub(crate) fn announce_loss(&mut self, slot: SlotId, key: &Key, aliases: &Aliases) {
         self.notices.urgent.push_back(Notice::new(slot, key, aliases, Transport::Udp));
+    }
+
+    /// Whether there is time and room to find all of a slot's ports of one address, and to tell each that it may have lost a flow.
+    pub(crate) fn may_announce_to_all_ports(&mut self) -> bool {
+        self.notices.order.len() < MOST_NOTICES / 8 && self.notices.searches.take(self.now, SEARCHES_PER_S)
+    }
+
+    /// For a port of the pool that may have had a flow with this key. Most have had none, so these wait for their turn.
+    pub(crate) fn announce_possible_loss(&mut self, slot: SlotId, key: &Key, aliases: &Aliases) {
+        let notice = Notice { code: POSSIBLE_LOSS, ..Notice::new(slot, key, aliases, Transport::Udp) };
+        let id = self.notices.insert(notice, digest_of_ends(key, aliases, &self.policy));
+        self.notices.order.push_back(id);
     }
 
     pub(crate) fn count_ended(&mut self, cause: Cause) {

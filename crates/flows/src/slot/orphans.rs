@@ -15,6 +15,7 @@
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 
 use ferry_wire::Network;
+use ferry_wire::config::FIRST_PORT;
 use ferry_wire::packet::Protocol;
 
 use super::Slot;
@@ -218,26 +219,61 @@ impl Slot {
     /// unnoticed. So the NAT is sent an error in the name of each of that backend's VIPs, which it passes on to the client, or
     /// notes as an orphan's packet if it has lost the flow too.
     pub(super) fn tell_hairpinned_client(&mut self, answer: &Key, now_ns: u64, cx: &mut Context) {
-        let (Tuple { source: backend, destination: client }, policy) = (answer.tuple, &cx.policy);
-        let just_told = policy.hasher.digest(HAIRPIN_TOLD, client, backend);
-        if !policy.pool.has_address(*client.ip()) || self.ports.streams.contains(just_told, now_ns) {
+        let Tuple { source: backend, destination: client } = answer.tuple;
+        if !cx.policy.pool.has_address(*client.ip()) {
             return;
         }
-        let gap_ns = LONGEST_TELLING_GAP_NS.min(policy.waits.idle[Class::Udp as usize].as_ns() / 4);
-        self.ports.streams.insert(just_told, Deadline::after(now_ns, gap_ns));
-        let vips = policy.udp_backends.vips_of(service_port(answer.network, backend.into()));
-        let keys = vips.filter_map(|vip| {
-            let SocketAddr::V4(destination) = vip else { return None };
-            let tuple = Tuple { source: client, destination };
-            Some(Key { tuple, kind: answer.kind, way: Way::ToVip, network: Network::OUTSIDE })
-        });
-        // Any other has been told by a refusal, and the error would be taken for word about its next flow.
-        let is_untold = |key: &Key| {
-            self.table.find(key).is_none()
-                && !self.has_told(key, self.quarantine.class_of(key, false, policy), now_ns, policy)
-        };
-        for key in Vec::from_iter(keys.filter(is_untold)) {
-            cx.announce_loss(self.id, &key, self.aliases());
+        let timeout_ns = cx.policy.waits.idle[Class::Udp as usize].as_ns();
+        let just_told = cx.policy.hasher.digest(HAIRPIN_TOLD, client, backend);
+        if !self.is_time_to_tell(just_told, LONGEST_TELLING_GAP_NS.min(timeout_ns / 4), now_ns) {
+            return;
+        }
+        let vips = cx.policy.udp_backends.vips_of(service_port(answer.network, backend.into()));
+        for vip in
+            Vec::from_iter(vips.filter_map(|it| if let SocketAddr::V4(it) = it { Some(it) } else { None }))
+        {
+            if client.port() >= FIRST_PORT {
+                if let Some(key) = self.untold(client, vip, now_ns, &cx.policy) {
+                    cx.announce_loss(self.id, &key, self.aliases());
+                }
+                continue;
+            }
+            // The backend was shown this port in place of the NAT's, which may be any of that address that comes to this slot.
+            let all_told = cx.policy.hasher.digest(HAIRPIN_TOLD, SocketAddrV4::new(*client.ip(), 0), vip);
+            if !self.ports.streams.contains(all_told, now_ns) && cx.may_announce_to_all_ports() {
+                self.ports.streams.insert(all_told, Deadline::after(now_ns, timeout_ns / 4));
+                let (policy, home) = (&cx.policy, cx.policy.home_of(answer.network));
+                let ports = (FIRST_PORT..=u16::MAX).map(|port| SocketAddrV4::new(*client.ip(), port));
+                let own = ports.filter(|&port| policy.slot_of_client(port.into(), home) == self.id);
+                for key in Vec::from_iter(own.filter_map(|port| self.untold(port, vip, now_ns, policy))) {
+                    cx.announce_possible_loss(self.id, &key, self.aliases());
+                }
+            }
+        }
+    }
+
+    fn is_time_to_tell(&mut self, just_told: u64, gap_ns: u64, now_ns: u64) -> bool {
+        let is_time = !self.ports.streams.contains(just_told, now_ns);
+        if is_time {
+            self.ports.streams.insert(just_told, Deadline::after(now_ns, gap_ns));
+        }
+        is_time
+    }
+
+    /// The key of this client's UDP, unless it has been told by a refusal. The error would then be taken for word about its next flow.
+    fn untold(&self, source: SocketAddrV4, vip: SocketAddrV4, now_ns: u64, policy: &Policy) -> Option<Key> {
+        let tuple = Tuple { source, destination: vip };
+        let key = Key { tuple, kind: Kind::BalancedUdp, way: Way::ToVip, network: Network::OUTSIDE };
+        let class = self.quarantine.class_of(&key, false, policy);
+        (self.table.find(&key).is_none() && !self.has_told(&key, class, now_ns, policy)).then_some(key)
+    }
+
+    /// For the NAT's end of that, if it has no flow. The backend does not send to this port, so that is not held down.
+    pub(super) fn follow_possible_loss(&mut self, key: &Key, now_ns: u64, cx: &Context) {
+        let class = self.quarantine.class_of(key, false, &cx.policy);
+        if self.may_be_orphan(key, class, self.heard_before_ns(class, now_ns, cx), &cx.policy) {
+            let until = Deadline::after(now_ns, self.quarantine.timeout_ns(class, &cx.policy) * 5 / 4);
+            self.note_orphan(key, class, until, &cx.policy);
         }
     }
 

@@ -245,11 +245,25 @@ fn so_is_a_tenant_that_listens_to_one_of_the_tiers_own_vips() {
     assert_eq!([false, true].map(|nat_dies_too| is_hairpinned_listener_told(nat_dies_too, false)), [true; 2]);
 }
 
-// Known issue: journal/bugs/renumbered-hairpin-listener.md
 #[test]
-#[should_panic(expected = "the listener was remapped untold")]
 fn even_if_its_backend_was_shown_another_port() {
-    assert!(is_hairpinned_listener_told(false, true), "the listener was remapped untold");
+    assert_eq!([false, true].map(|nat_dies_too| is_hairpinned_listener_told(nat_dies_too, true)), [true; 2]);
+}
+
+/// The errors go to every port that the listener may have had.
+#[test]
+fn such_a_stream_keeps_no_port_from_the_tenants_that_call_that_vip_however_long_it_lasts() {
+    let (mut tier, shown) = (successor(&config(1)), end([203, 0, 113, 1], 1100));
+    for _ in 0..6 {
+        tier.wait(TIMEOUT / 2);
+        (0..100).for_each(|_| _ = tier.send(Backends, &udp(BACKEND, shown)));
+        let errors = tier.notices();
+        assert_eq!(errors.len(), 2 * 64_000);
+        errors.iter().for_each(|(_, error)| _ = tier.send(Outside, &error.bytes));
+    }
+    tier.answers(Tenants, &udp(TENANT, VIP), Discard::Quarantine);
+    tier.wait(SECOND);
+    tier.maps(&udp(TENANT, VIP));
 }
 
 #[test]
