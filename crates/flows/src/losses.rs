@@ -13,14 +13,12 @@
 //! or the note of a stream has nobody to tell, and waits for up to the router's hold time and two more timeouts.
 
 use std::collections::BTreeSet;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddrV4};
 use std::sync::Arc;
 use std::time::Duration;
 
 use ferry_wire::Time;
 use ferry_wire::message::{LossKind, PastLoss};
-
-use crate::record::Flow;
 
 /// Beyond this many, the two oldest count as one.
 const MOST_SPANS: usize = 8;
@@ -119,9 +117,9 @@ impl Losses {
         self.elsewhere.add(loss.shifted(), shortest_timeout);
     }
 
-    /// Whether this flow passes another worker too, and may have lost packets on the way to that one.
-    pub(crate) fn may_lose_elsewhere(&self, flow: &Flow) -> bool {
-        let far_end = if flow.kind.is_nat() { flow.server() } else { flow.client() };
+    /// Whether a flow with this end passes another worker too, and may have lost packets on the way to that one.
+    #[inline]
+    pub(crate) fn may_lose_elsewhere(&self, far_end: SocketAddrV4) -> bool {
         !self.elsewhere.0.is_empty() && self.own_addresses.contains(&IpAddr::V4(*far_end.ip()))
     }
 

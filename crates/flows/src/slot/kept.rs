@@ -1,16 +1,18 @@
 //! What a slot keeps past its timeout because the tier [may have lost](crate::losses) the packets that would have renewed it.
 
+use std::net::SocketAddrV4;
 use std::time::Duration;
 
+use ferry_wire::Side;
 use ferry_wire::packet::Protocol;
 
 use super::Slot;
 use super::backends::RETRANSMISSIONS_LAST;
 use crate::clock::Deadline;
 use crate::context::before;
-use crate::key::Kind;
+use crate::key::{Key, Kind};
 use crate::losses::{Losses, TCP_RETRANSMITS_WITHIN};
-use crate::record::Record;
+use crate::record::{Flow, Record};
 use crate::timeouts::{Class, Waits};
 use crate::{Context, SilentSwitches};
 
@@ -26,6 +28,11 @@ fn sends_within(record: &Record, waits: &Waits) -> Option<Duration> {
         Protocol::Tcp => record.tcp.may_go_on().then_some(lifetime.min(TCP_RETRANSMITS_WITHIN)),
         Protocol::Udp | Protocol::Icmp => Some(lifetime),
     }
+}
+
+/// The end that is not in one of the tier's inside networks.
+fn far_end(flow: &Flow) -> SocketAddrV4 {
+    if flow.kind.is_nat() { flow.server() } else { flow.client() }
 }
 
 /// One of the lags of [`Losses`].
@@ -65,7 +72,8 @@ impl Context {
         move |record| {
             !losses.is_empty()
                 && sends_within(record, &waits).is_some_and(|timeout| {
-                    let losses = if losses.may_lose_elsewhere(&record.flow) { &of_hairpins } else { &losses };
+                    let losses =
+                        if losses.may_lose_elsewhere(far_end(&record.flow)) { &of_hairpins } else { &losses };
                     !record.deadline.has_passed(before(now_ns, lag_of(losses, now, lag, timeout)))
                 })
         }
@@ -80,7 +88,7 @@ impl Context {
             return record;
         }
         let of_hairpin =
-            self.losses.may_lose_elsewhere(&record.flow).then(|| self.losses.with_those_elsewhere());
+            self.losses.may_lose_elsewhere(far_end(&record.flow)).then(|| self.losses.with_those_elsewhere());
         if let Some(losses) =
             of_hairpin.as_ref().or_else(|| self.has_ended(&record, now_ns).then_some(&self.losses))
         {
@@ -119,6 +127,28 @@ impl Slot {
         let lags = [Duration::from_nanos(now_ns.saturating_sub(at_ns)), cx.lag.min(cx.usual_lag)];
         let timeout = Duration::from_nanos(self.quarantine.timeout_ns(class, &cx.policy));
         before(now_ns, cx.losses.lag_of_streams(cx.now, lags, timeout))
+    }
+
+    /// The reading by which the quarantine has run out for packets with this key, if it has by `at_ns` for most. A hairpinned
+    /// flow's may have been lost on their way to another worker.
+    #[inline]
+    pub(super) fn due_for_key_ns(
+        &self,
+        key: &Key,
+        class: Class,
+        at_ns: u64,
+        now_ns: u64,
+        cx: &Context,
+    ) -> u64 {
+        let far_end = if key.way.entry() == Side::Outside { key.tuple.source } else { key.tuple.destination };
+        if class == Class::Tcp || !cx.losses.may_lose_elsewhere(far_end) {
+            return at_ns;
+        }
+        let timeout = Duration::from_nanos(self.quarantine.timeout_ns(class, &cx.policy));
+        at_ns.min(before(
+            now_ns,
+            cx.losses.with_those_elsewhere().lag_of_notes(cx.now, Duration::ZERO, timeout),
+        ))
     }
 
     /// No stream of this class is guarded any more whose note ran out before this reading.

@@ -72,7 +72,7 @@ impl Slot {
         // A silent switch may have this stream's earlier packets, and never deliver them. Or they may have been lost.
         let lag = if cx.lag > cx.age_error { cx.lag } else { std::time::Duration::ZERO };
         let unheard_ns = self.heard_ns(class, now_ns, cx).max(self.notes_due_ns(class, now_ns, lag, cx));
-        let at_ns = cx.earliest_ns(now_ns).min(unheard_ns);
+        let at_ns = self.due_for_key_ns(key, class, cx.earliest_ns(now_ns).min(unheard_ns), now_ns, cx);
         let may_be_orphan = self.may_be_orphan(key, class, at_ns, policy);
         let is_stream =
             key.kind.protocol() == Protocol::Udp && class == self.quarantine.class_of(key, false, policy);

@@ -72,7 +72,9 @@ impl Slot {
     pub(super) fn awaits_refusal(&self, key: &Key, now_ns: u64, cx: &Context) -> bool {
         let may_be_lost = |is_query| {
             let class = self.quarantine.class_of(key, is_query, &cx.policy);
-            self.may_be_orphan(key, class, self.heard_before_ns(class, now_ns, cx), &cx.policy)
+            let heard_ns =
+                self.due_for_key_ns(key, class, self.heard_before_ns(class, now_ns, cx), now_ns, cx);
+            self.may_be_orphan(key, class, heard_ns, &cx.policy)
         };
         key.way.is_from_client() && key.class() != Class::Tcp && (may_be_lost(false) || may_be_lost(true))
     }

@@ -200,3 +200,31 @@ fn a_flow_that_is_kept_is_found_by_an_operator() {
     let wanted = Wanted { address: PORT.into(), remote: None };
     assert_eq!(tier.slots[0].walk(0, Purpose::Find(wanted), &mut tier.cx).matched, 1);
 }
+
+#[test]
+fn a_successor_refuses_such_a_flow_for_a_timeout_after_that_and_no_other() {
+    let mut tier = Tier::successor(&config(1));
+    tier.cx.losses.own_addresses = BTreeSet::from([IpAddr::V4(*VIP.ip())]).into();
+    tier.wait(UDP / 2);
+    let began = tier.cx.now;
+    tier.wait(SECOND);
+    tier.cx.losses.note_elsewhere(Loss { began, ended: tier.cx.now }, DNS);
+    tier.wait(UDP - SECOND);
+    tier.expire();
+    tier.maps(&udp(TENANT, SERVER));
+    tier.answers(Tenants, &udp(TENANT, VIP), Discard::Quarantine);
+    tier.wait(SECOND * 2);
+    tier.maps(&udp(nth(TENANT, 1), VIP));
+}
+
+// Known issue: journal/bugs/losses-use-up-ports.md
+#[test]
+#[should_panic(expected = "its port is still barred")]
+fn a_port_serves_the_same_server_again_as_soon_under_a_flood_as_without() {
+    let (mut tier, _) = with_one_flow();
+    tier.slots.truncate(1);
+    shed(&mut tier, UDP * 2 + SECOND * 5);
+    let next = of_another_client(&tier);
+    let verdict = tier.send(Tenants, &next).0;
+    assert_eq!(verdict, ferry_flows::Verdict::Forward(Outside), "its port is still barred");
+}
