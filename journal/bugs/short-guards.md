@@ -16,7 +16,7 @@ By reading, in an independent check of the fix of [guard-after-loss](guard-after
 | A forger has used up the notes. | A stream without a note of its own counted as an orphan for one timeout. | It counts for two. |
 | The timeout was lowered. | It counted as fallen once its flows had ended. | It falls once their streams' guards fit into twice the new one. |
 
-[The case of a restore](restored-guard.md) is still open. While format 9 is active a move still passes a loss on for one timeout. A flow that has timed out by then has the second in its note, and 2c715550 has no such guard at all.
+[The case of a restore](restored-guard.md) has an entry of its own. While format 9 is active a move still passes a loss on for one timeout. A flow that has timed out by then has the second in its note, and 2c715550 has no such guard at all.
 
 ## Cost
 A lowered `timeouts.udp` shortens quarantines up to one old timeout later. Each UDP flow that ends looks up one more digest. Beside a forger, clients are refused once for a timeout longer.

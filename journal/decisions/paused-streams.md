@@ -25,4 +25,4 @@ Lookups are most of a slot's new UDP, and an eighth carries [few of them](../bug
 
 ## What was left at first
 
-A forger, a lowered timeout, a restore and a loss each cut some guards to one timeout. [Those gaps](../bugs/short-guards.md) are closed, but for [the restore](../bugs/restored-guard.md).
+A forger, a lowered timeout, a restore and a loss each cut some guards to one timeout. [Those gaps](../bugs/short-guards.md) are closed.

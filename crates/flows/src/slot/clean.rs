@@ -61,9 +61,13 @@ impl Slot {
         vip: SocketAddr,
         policy: &Policy,
     ) -> bool {
-        policy.udp_backends.has_other_vip(backend, vip)
-            || policy.udp_backends.follows_lost_log
-                && !policy.earlier_owners.leave_first_eighth_free(self.id, self.deaths)
+        policy.udp_backends.has_other_vip(backend, vip) || self.may_lack_former_vips(policy)
+    }
+
+    /// Whether a backend may be sending here for a VIP that only a lost log knew it to have had.
+    pub(super) fn may_lack_former_vips(&self, policy: &Policy) -> bool {
+        policy.udp_backends.follows_lost_log
+            && !policy.earlier_owners.leave_first_eighth_free(self.id, self.deaths)
     }
 
     /// The same for an open flow's.

@@ -91,14 +91,20 @@ impl Slot {
         let deserves_note = !self.quarantine.is_in_force(class, cx.arrived_ns(now_ns))
             || is_stream && (key.way == Way::FromBackend || sender.is_first_at_port);
         let is_noted = sender.is_held || deserves_note && self.take_note_for_port(key, class, cx);
-        // With no room for a note of its own, a stream is guarded by counting as an orphan for that long.
-        let lasts_ns = if !is_noted && deserves_note { guarded.as_ns() - now_ns } else { timeout_ns };
+        // A stream is guarded by counting as an orphan for that long, if there is no room for a note of its own. So it is if its
+        // client would be given that backend again, though it may be another VIP's stream.
+        let may_be_other_vips = is_stream && key.way == Way::FromBackend && self.may_lack_former_vips(policy);
+        let lasts_ns = if !is_noted && deserves_note || may_be_other_vips {
+            guarded.as_ns() - now_ns
+        } else {
+            timeout_ns
+        };
         if is_noted {
             self.ports.hold_for_stream(port, (key.network, remote), guarded, policy);
         } else {
             self.note_unheld_port(key, class, Deadline::after(now_ns, lasts_ns), deserves_note, policy);
         }
-        if may_be_orphan || !is_noted {
+        if may_be_orphan || !is_noted || may_be_other_vips {
             // The stream's later packets have been noted as they came, unless the slot had stopped waiting for this one.
             let latest_ns = cx.latest_ns(now_ns) + ORPHANS_MARGIN_NS;
             let sent_ns = if self.is_late(now_ns, cx) { now_ns } else { latest_ns.min(now_ns) };

@@ -119,9 +119,7 @@ fn a_lowered_timeout_does_not_count_as_fallen_while_a_stream_may_resume_by_the_o
 }
 
 /// The backend served another VIP in the log that was lost.
-// Known issue: journal/bugs/restored-guard.md
 #[test]
-#[should_panic(expected = "it passed in this VIP's name")]
 fn a_restored_tier_passes_an_old_stream_in_no_vips_name_for_two_timeouts_after_its_last_packet() {
     let mut table = table_after(VERSION, &[&one_vip()]);
     table.apply(&Change::Inherited { slots: vec![SlotId(0)], owner: Owner::NOBODY, epoch: Epoch(2) });
