@@ -12,7 +12,7 @@ In one random run with every node upgraded and format 9 still active, ten flows 
 ## Cause
 A switch of 2c715550 holds back the watermark after its socket has overflowed, and that release's instances rely on it. This build's switch reported the loss instead, and only in format 10.
 
-In format 9 a worker of this build takes only a delay of over a lease for a loss. A stall of 0.3 s is none, so a flow that lost one packet in it timed out, with or without a death. A race shows that.
+In format 9 a worker of this build takes only a delay of over a lease for a loss. A stall of 0.3 s is none, so a flow that lost one packet in it timed out, with or without a death. A race shows that, and the random run has no remap with the fix.
 
 ## Fix
 While format 9 is active, a switch holds the watermark as 2c715550's did. After any other drop it reports a wait of a lease and a tenth, for as long. That needs no new field.
