@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["D52"]
 harm = "ended flows"
 summary = "If the last voting switch is killed as it leaves, with its disk hung, a flow can time out while a new switch holds its packet."
-when = "The only voting switch has SIGTERM, and its disk hangs from then until it is killed. It restarts while it and an instance are cut off from the coordinators, and a new switch joins beyond the partition."
+when = "The only voting switch has SIGTERM, and its disk hangs from then until it is killed. It restarts while it and an instance are cut off from the coordinators, and a new switch joins beyond the partition. That lasts for over the router's hold time after the restart."
 effect = "That instance ends a flow as idle though a packet of it waits in the new switch. The packet is refused when the partition heals."
 remedy = "Let a new switch join before you stop the last one."
 +++

@@ -13,6 +13,7 @@ use crate::fault::{Fault, Harm, Site};
 use crate::ms;
 
 pub struct Silences {
+    lease: Duration,
     /// How long after one it may take until a leader is elected, and all have been heard.
     recovery: Duration,
     /// How long a worker may wait for the router, by the slowest clock.
@@ -68,6 +69,7 @@ pub enum End {
 impl Silences {
     pub fn new(&TimingConfig { lease, router_hold_time, .. }: &TimingConfig) -> Self {
         Self {
+            lease,
             recovery: lease * 3 + ms(500),
             router_leaves_within: (router_hold_time * 11 / 10).max(router_hold_time + lease * 3 / 2) * 100
                 / 95,
@@ -184,6 +186,16 @@ impl Silences {
         spans.map(|span| span.from).fold(time, Time::min)
     }
 
+    /// A worker asks four times in a lease, and allows for one missing answer. Two short faults may take one each.
+    fn may_cost_two_requests(&self, span: &Span) -> bool {
+        let is_near = |it: &&Span| {
+            !it.is_of_control && it.from - span.to < self.lease && span.from - it.to < self.lease
+        };
+        span.to - span.from > self.lease / 5
+            || span.ends == End::Nothing
+            || self.spans.iter().filter(is_near).count() > 1
+    }
+
     /// When every worker must have a table that was due at `time`. It needs no switch for that.
     pub fn all_are_told_by(&self, time: Time) -> Time {
         let spans = self.spans.iter().filter(|span| !span.stops_switches);
@@ -214,7 +226,11 @@ impl Silences {
             let ended = match (is_death, span.is_forgotten) {
                 (true, true) => left_at,
                 (true, false) => left_at.min(span.to + self.recovery),
-                _ if span.from < self.unreported_until || span.may_hide_loss() => heard_by(span.to).min(now),
+                _ if span.from < self.unreported_until
+                    || span.may_hide_loss() && self.may_cost_two_requests(span) =>
+                {
+                    heard_by(span.to).min(now)
+                }
                 _ => return None,
             };
             Some(Loss { began: self.unheard_since(span.from), ended })
