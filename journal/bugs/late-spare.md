@@ -13,8 +13,11 @@ The destination dated the loss by the offer, which says when the switch may last
 ## Fix
 A switch that has been silent since a worker started may have lost packets at any time before. That earlier time counts as a short loss.
 
+Seed 1000000367 then showed the like with a switch that had just come back. The new worker heard it at once, and was given slots before their source had heard it. So the time before a switch's present life counts too, unless that is one of the tier's first.
+
 ## Cost
 Flows that such a worker is given are kept as long as their source would have kept them.
 
 ## Tests
+- `a_new_worker_takes_the_time_before_a_switchs_present_life_for_a_loss` in `crates/protocol/src/age/continuity.rs`
 - `a_worker_that_starts_beside_a_dead_switch_keeps_the_flows_that_its_source_has_kept_for_that` in `crates/sim/tests/races/lost_packets.rs`

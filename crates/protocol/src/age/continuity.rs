@@ -217,6 +217,12 @@ impl Evidence {
             heard.used_after_pause = used_again_at;
         }
         if let Some(continuity) = word.continuity {
+            // An earlier life may have ended so lately that the source of a move has yet to learn of it.
+            let is_first_route = continuity.used_from - continuity.joined_at < timing.router_leaves_within;
+            if earlier.is_none() && !is_first_route {
+                let watermark = word.latest(continuity.joined_at);
+                self.note_silence_before_start(Before { watermark, ..last }, routed_until, timing);
+            }
             let is_recent = |at| word.latest(at) + AGE_ERROR > last.watermark;
             if continuity.any.at > heard.noted_drop_elsewhere && is_recent(continuity.any.at) {
                 heard.noted_drop_elsewhere = continuity.any.at;
@@ -363,5 +369,24 @@ mod tests {
         source.note_short(at(230), at(260));
         destination.note_holds_elsewhere(at(400), &source.holds(at(400), [].into_iter(), &table));
         assert_eq!(destination.losses, source.losses);
+    }
+
+    #[test]
+    fn a_new_worker_takes_the_time_before_a_switchs_present_life_for_a_loss() {
+        let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let (timing, now) = (Timing::new(&table), Time::ZERO + Duration::from_secs(100));
+        let is_lost = [Duration::ZERO, timing.router_leaves_within].map(|taken_up_after| {
+            let mut evidence = Evidence::default();
+            evidence.follow(now, &table, &Changed::default());
+            let joined_at = before(now, timing.report());
+            let continuity =
+                Continuity { joined_at, used_from: joined_at + taken_up_after, ..Continuity::default() };
+            let sample = Sample { asked_at: now, reading: now, answered_at: now };
+            let word = Word { life: Incarnation(1), sample, is_ready: true, continuity: Some(continuity) };
+            let last = Before { asked_at: now, watermark: now, routed_until: Time::NEVER };
+            evidence.handle_word(SwitchId(0), word, last, true, &timing);
+            evidence.losses.is_any_within(now, timing.lease)
+        });
+        assert_eq!(is_lost, [false, true]);
     }
 }

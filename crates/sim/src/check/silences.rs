@@ -24,6 +24,7 @@ pub struct Silences {
     pub unreported_until: Time,
     /// A worker counts the router's hold time from its own start at the earliest.
     worker_joined_at: Time,
+    switch_joined_at: Time,
     /// When a switch last joined or went, or a move began. Only of those does a worker need a leader's word.
     changed_at: Option<Time>,
 }
@@ -77,6 +78,7 @@ impl Silences {
             losses: Losses::default(),
             unreported_until: Time::ZERO,
             worker_joined_at: Time::ZERO,
+            switch_joined_at: Time::ZERO,
             changed_at: None,
         }
     }
@@ -137,8 +139,19 @@ impl Silences {
         }
         if site.is_switch() {
             self.changed_at = Some(now);
+            if matches!(record, Record::Joined { .. }) {
+                self.switch_joined_at = now;
+            }
         } else if site.is_worker() {
             self.worker_joined_at = now;
+        }
+        // A new worker cannot know what was lost before a switch's present life.
+        if matches!(record, Record::Joined { .. })
+            && self.switch_joined_at - self.worker_joined_at < self.recovery
+        {
+            self.losses.note(self.switch_joined_at, self.switch_joined_at);
+        }
+        if site.is_worker() {
             self.spans.iter_mut().filter(|it| it.to > now).for_each(|span| span.worker_joined_at = now);
         }
         self.end(now, End::Return(site));
