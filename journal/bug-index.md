@@ -304,17 +304,17 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [heir-reflects](bugs/heir-reflects.md) (**open**): an heir answered forged TCP segments with no limit
 - [kept-at-quota](bugs/kept-at-quota.md): a live flow that was kept for a loss was refused at a quota, and `ferry flow` denied it
 - [late-answer-other-vip](bugs/late-answer-other-vip.md): After a failover, an outside client could get a late answer in another VIP's name
-- [losses-use-up-ports](bugs/losses-use-up-ports.md): under endless short losses, ports were barred twice over, and all at once
+- [losses-use-up-ports](bugs/losses-use-up-ports.md) (**open**): under endless short losses, ports were barred twice over, and all at once
 - [lost-refusal](bugs/lost-refusal.md) (**limit**): a client that gets none of its errors is remapped unawares
 - [martian-error](bugs/martian-error.md): an ICMP error from a martian address reached tenants
 - [order-of-a-sleeper](bugs/order-of-a-sleeper.md): one unconfirmed death stopped a slot's new UDP three deaths later
 - [outage-remap](bugs/outage-remap.md): flows timed out while the tier lost their packets, and got other ports with no error
 - [own-address-dead-switch](bugs/own-address-dead-switch.md): after a switch died, a tenant with its own address could open no TCP
 - [paused-stream](bugs/paused-stream.md): a failover halved the wait for a stream that had paused
-- [renumbered-hairpin-listener](bugs/renumbered-hairpin-listener.md) (**open**): a tenant that listens to a VIP under another port is not told of a death
+- [renumbered-hairpin-listener](bugs/renumbered-hairpin-listener.md): a tenant that listened to a VIP under another port was not told of a death
 - [renumbered-listener](bugs/renumbered-listener.md): a listener whose backend was shown another port was never told of a death
 - [repeated-prompt](bugs/repeated-prompt.md): the tier sends a client many ACKs with the sequence number 0xffffffff
-- [restored-guard](bugs/restored-guard.md) (**open**): a restored tier guards a former VIP's stream for one timeout
+- [restored-guard](bugs/restored-guard.md): a restored tier guarded a former VIP's stream for one timeout
 - [retired-addresses-slow](bugs/retired-addresses-slow.md): a large pool with many retired addresses makes new flows expensive
 - [retired-backend](bugs/retired-backend.md): new connections went on reaching a backend that was retired or dead
 - [returned-switch-holds-dns](bugs/returned-switch-holds-dns.md): a switch that came back kept lookups out for UDP's timeout
@@ -632,6 +632,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [full-rate](bugs/full-rate.md) (**open**): Harborline's evening does not pass every time
 - [kept-udp](bugs/kept-udp.md): one dead switch stopped new DNS within minutes
 - [late-reply](bugs/late-reply.md): a reply that came in time is refused after waiting four leases
+- [late-spare](bugs/late-spare.md): a new worker took a dead switch's silence to be shorter than it was
 - [late-switch-remap](bugs/late-switch-remap.md): behind a switch that is late to hear of an heir, a dead owner's UDP is remapped
 - [long-quarantine](bugs/long-quarantine.md) (**open**): one slow reading of a switch's clock made an heir refuse new UDP for too long
 - [long-wait-remap](bugs/long-wait-remap.md): a UDP flow whose packets wait through a long fault comes back on another port
@@ -746,7 +747,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [frozen-scheduler](bugs/frozen-scheduler.md): threads stayed pinned while their scheduler was frozen or exiting
 - [heap-lock](bugs/heap-lock.md): the allocator could have waited for its own lock
 - [lapsed-lease](bugs/lapsed-lease.md) (**open**): an instance stood still two seconds after most switches were killed
-- [late-spare](bugs/late-spare.md): a new worker took a dead switch's silence to be shorter than it was
 - [many-forwards-removed](bugs/many-forwards-removed.md): once 2,049 forwards had been removed, every failover barred UDP at every VIP
 - [new-cli](bugs/new-cli.md): during an upgrade, the new `ferry` could not change several backends
 - [old-snapshots](bugs/old-snapshots.md): an old copy of the log had an old count of deaths
