@@ -15,6 +15,7 @@ It is a loss unless the switch answers the worker's requests of that time, as a 
 
 ## Cost
 A worker cannot tell an unplugged switch from a cut between the two, or from a stall of its own. After any of those that lasts over a second, its idle flows and quarantines last for one more timeout.
+So do the guards of streams, which do not give way. With UDP to one server at 80% of its ports and a timeout of 10 s, a stall of 1.4 s had nearly all new flows refused for 8 s in one run, and 20 s in another.
 
 ## Tests
 - `and_a_time_in_which_a_switchs_host_is_unplugged_or_paused` in `crates/sim/tests/races/lost_packets.rs`
