@@ -470,6 +470,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Ports, lookups and their quarantine
 
+- [brief-unplugging](bugs/brief-unplugging.md) (**open**): a switch that stays ready through a brief loss of its link counts as a route throughout
 - [crowded-stream](bugs/crowded-stream.md): a flood makes a dead instance's streams reach other tenants
 - [dear-refusal](bugs/dear-refusal.md): once the pool had grown, each refusal of a port cost eight times as much
 - [dns-socket-remapped](bugs/dns-socket-remapped.md): a long-lived DNS or NTP socket gets a new port after a failover
@@ -490,8 +491,10 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [quota-after-move](bugs/quota-after-move.md): each move gave a tenant its quota of ports afresh
 - [real-dns-after-failover](bugs/real-dns-after-failover.md): After a failover, some real DNS and NTP is refused for as long as other UDP
 - [refused-too-long](bugs/refused-too-long.md) (**open**): some simulated runs refuse new flows for longer than the quarantine
+- [restored-slow-router](bugs/restored-slow-router.md) (**open**): a restored tier's switches count as its first routes
 - [second-answer](bugs/second-answer.md): a very late second answer to a query could reach another client
 - [shared-refusal-notes](bugs/shared-refusal-notes.md): one flood could use up a successor's notes of whom it has refused
+- [stall-keeps-lookups](bugs/stall-keeps-lookups.md) (**open**): the wait for the router is a long loss, so no lookup gives way in it
 - [stalled-stream](bugs/stalled-stream.md): after a switch has stalled, a server's stream reaches another tenant
 - [stray-after-move](bugs/stray-after-move.md): Long after a failover, a stray that followed a move barred its server
 - [stream-after-query](bugs/stream-after-query.md): a server that streamed after a lookup had ended reached the port's next tenant
@@ -499,6 +502,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [two-dns-vips](bugs/two-dns-vips.md): Tenants' lookups at a DNS VIP are refused if another VIP shares its backend
 - [udp-after-death](bugs/udp-after-death.md) (**limit**): after a death, a tier with room refuses new UDP
 - [unexplained-mappings](bugs/unexplained-mappings.md) (**open**): two checks saw mappings that they could not account for
+- [unplugged-with-its-switches](bugs/unplugged-with-its-switches.md) (**open**): a switch's answers show nothing if they never leave the host
+- [vips-take-tenants-notes](bugs/vips-take-tenants-notes.md) (**open**): many VIPs' shares add up to all of a successor's notes
 
 ## Sizing and the planner
 
