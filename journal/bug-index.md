@@ -147,6 +147,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [misleading-diagnoses](bugs/misleading-diagnoses.md): some messages point at the wrong cause
 - [nat-log-tail](bugs/nat-log-tail.md): a killed instance loses the NAT log's last lines
 - [port-zero-taken](bugs/port-zero-taken.md): an instance that listens on port 0 sometimes exits as it starts
+- [refound-bill](bugs/refound-bill.md): a tier that is founded anew bills nothing for instances that keep their hosts
 - [replayed-key](bugs/replayed-key.md): a request that comes again with its key is told that nothing was changed
 - [reroll-lifts-cordon](bugs/reroll-lifts-cordon.md): a roll that is begun again loses an operator's cordon
 - [roll-absent](bugs/roll-absent.md): `ferry roll` exited with 0 although it had passed over an instance

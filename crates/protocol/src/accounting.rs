@@ -157,6 +157,8 @@ impl Accounting {
     /// A node that is fenced, or whose log is restored, keeps what the log may lack.
     fn begin_life(&mut self, was: &Followed, life: Incarnation, table: &RoutingTable) {
         if was.identity.tier != table.identity.tier {
+            // Their numbers would make the new log take every batch of a lower life for one that it has.
+            self.unlogged.clear();
             return self.refile(|_| None);
         }
         // A log of format 9 forgets which batches of an earlier life it has.

@@ -137,4 +137,15 @@ mod tests {
         bench.run(3, true);
         assert_eq!(bench.billed(), 16);
     }
+
+    #[test]
+    fn a_copy_of_a_lost_tier_keeps_nothing_out_of_the_log_of_the_next() {
+        let mut bench = Bench::new();
+        (0..5).for_each(|_| bench.restart());
+        bench.run(3, false);
+        (bench.table.identity.tier, bench.life, bench.log) = (2, Incarnation(0), Totals::default());
+        bench.restart();
+        bench.run(4, true);
+        assert_eq!(bench.billed(), 4);
+    }
 }
