@@ -99,16 +99,36 @@ func (c *contents) checkAgainst(log *raftLog) error {
 	if term, ok := log.termAt(c.own.index); !ok || term != c.own.term {
 		return fmt.Errorf("the Raft log has no entry %d of term %d, where the database ends", c.own.index, c.own.term)
 	}
+	putAt := map[string]uint64{}
+	for _, entry := range log.entries {
+		for _, op := range transaction(entry).GetSuccess() {
+			putAt[string(op.GetRequestPut().GetKey())] = entry.GetIndex()
+		}
+	}
 	for _, entry := range log.entries {
 		// A full database turns writes down.
 		if entry.GetIndex() > c.own.index || c.own.isAlarmed {
 			break
 		}
-		if compares := transaction(entry).GetCompare(); len(compares) > 0 && !slices.ContainsFunc(compares, c.fails) {
+		// A part that was stored later may have been missing then.
+		mayHaveFailed := func(compare *etcdserverpb.Compare) bool {
+			return c.fails(compare) || needsKey(compare) && putAt[string(compare.Key)] > entry.GetIndex()
+		}
+		if txn := transaction(entry); endsItsCondition(txn) && !slices.ContainsFunc(txn.GetCompare(), mayHaveFailed) {
 			return fmt.Errorf("the database ends at entry %d, and lacks entry %d", c.own.index, entry.GetIndex())
 		}
 	}
 	return nil
+}
+
+// endsItsCondition says whether a write changes a key that it compares, as all do that move the head. Only such a write
+// shows by its condition that it has not been made. A heartbeat or a part of a large value leaves its own as it was.
+func endsItsCondition(txn *etcdserverpb.TxnRequest) bool {
+	return slices.ContainsFunc(txn.GetSuccess(), func(op *etcdserverpb.RequestOp) bool {
+		return op.GetRequestPut() != nil && slices.ContainsFunc(txn.GetCompare(), func(compare *etcdserverpb.Compare) bool {
+			return !needsKey(compare) && within(compare.Key, compare.RangeEnd)(string(op.GetRequestPut().Key))
+		})
+	})
 }
 
 // catchUp makes the writes that the Raft log has, and the database has yet to take in. They may have been confirmed.
@@ -118,10 +138,12 @@ func (c *contents) catchUp(log *raftLog) {
 		if slices.ContainsFunc(txn.GetCompare(), c.fails) {
 			continue
 		}
-		// Ferry deletes batches only as it puts a snapshot among them, which no condition can tell from their staying.
 		for _, op := range txn.GetSuccess() {
 			if put := op.GetRequestPut(); put != nil {
 				c.live[string(put.Key)] = put.Value
+			} else if deletion := op.GetRequestDeleteRange(); deletion != nil {
+				isDeleted := within(deletion.Key, deletion.RangeEnd)
+				maps.DeleteFunc(c.live, func(key string, _ []byte) bool { return isDeleted(key) })
 			}
 		}
 	}
@@ -136,12 +158,21 @@ func transaction(entry *raftpb.Entry) *etcdserverpb.TxnRequest {
 	return request.GetTxn()
 }
 
-// fails knows Ferry's two conditions: that a key has a value, and that there is no key. Each write ends its own for good.
+// fails knows Ferry's three conditions: that a key has a value, that a key exists, and that there is no key in a range.
 func (c *contents) fails(compare *etcdserverpb.Compare) bool {
-	first, end := string(compare.Key), string(compare.RangeEnd)
 	if compare.Target == etcdserverpb.Compare_VALUE {
-		return !bytes.Equal(c.live[first], compare.GetValue())
+		return !bytes.Equal(c.live[string(compare.Key)], compare.GetValue())
 	}
-	isNamed := func(key string) bool { return key == first || first < key && key < end }
-	return slices.ContainsFunc(slices.Collect(maps.Keys(c.live)), isNamed)
+	if needsKey(compare) {
+		return c.live[string(compare.Key)] == nil
+	}
+	return slices.ContainsFunc(slices.Collect(maps.Keys(c.live)), within(compare.Key, compare.RangeEnd))
+}
+
+func needsKey(compare *etcdserverpb.Compare) bool {
+	return compare.Result == etcdserverpb.Compare_GREATER
+}
+
+func within(first, end []byte) func(key string) bool {
+	return func(key string) bool { return key == string(first) || string(first) < key && key < string(end) }
 }

@@ -55,7 +55,7 @@ pub async fn damage(members: &Members, member: u8, text: &[u8]) {
 }
 
 /// What `inspect-disk` says of a disk that no member is using.
-fn inspect(disk: &Path) -> String {
+pub fn inspect(disk: &Path) -> String {
     let mut command = Command::new(ferry_node::log::member::find_etcd().unwrap());
     String::from_utf8(command.args(["inspect-disk", "--data-dir"]).arg(disk).output().unwrap().stdout)
         .unwrap()

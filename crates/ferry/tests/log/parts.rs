@@ -12,6 +12,7 @@ use ferry_wire::VERSION;
 use ferry_wire::log::{Batch, Head, Record, Reply, Request, Snapshot};
 use tokio::time::timeout;
 
+use crate::damage::inspect;
 use crate::members::{Members, eventually, settle};
 use crate::writer::{self, batch};
 
@@ -73,6 +74,17 @@ async fn large_values_are_stored_in_small_parts_which_the_next_snapshot_takes_aw
     let small = Some(Snapshot { index, bytes: vec![1] });
     assert_eq!(settle(&mut leader, write(index + 1, batch(0), small)).await, Reply::Written);
     assert_eq!(sizes(&mut leader, "parts/").await.len(), 0);
+
+    // The Raft log still has the writes of those parts, which the database must not seem to lack.
+    let (copy, last) =
+        (members.tier.folder().disk(0).with_extension("old"), format!("log/{:020}/batch", index + 1));
+    eventually("the disk to be judged sound", async || {
+        members.save_disk(0);
+        let database = std::fs::read(copy.join("member/snap/db")).unwrap();
+        let has_all = database.windows(last.len()).any(|it| it == last.as_bytes());
+        (has_all && inspect(&copy).contains("holds")).then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
