@@ -335,6 +335,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [untold-listeners](bugs/untold-listeners.md): refusals to a dead owner's listeners were rate limited
 - [viewer-traces-shed](bugs/viewer-traces-shed.md): a viewer's traces made a worker shed live traffic
 - [vip-reflects](bugs/vip-reflects.md): every packet that a full VIP refused drew an answer
+- [vips-take-tenants-notes](bugs/vips-take-tenants-notes.md): many VIPs' shares add up to all of a successor's notes
 - [woken-answer](bugs/woken-answer.md) (**open**): the answer to a woken owner's request can still pass for another flow's
 - [woken-owner](bugs/woken-owner.md) (**limit**): a fenced instance that wakes sends under its old mappings, beside its heir
 - [woken-two-vips](bugs/woken-two-vips.md): the answer to a woken owner's request passed in another VIP's name
@@ -504,7 +505,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [udp-after-death](bugs/udp-after-death.md) (**limit**): after a death, a tier with room refuses new UDP
 - [unexplained-mappings](bugs/unexplained-mappings.md) (**open**): two checks saw mappings that they could not account for
 - [unplugged-with-its-switches](bugs/unplugged-with-its-switches.md) (**open**): a switch's answers show nothing if they never leave the host
-- [vips-take-tenants-notes](bugs/vips-take-tenants-notes.md) (**open**): many VIPs' shares add up to all of a successor's notes
 
 ## Sizing and the planner
 

@@ -95,10 +95,12 @@ impl Slot {
             (notes.refusals, notes.counted_until) = (0, until);
         }
         let (taken, counted_until) = (u64::from(notes.refusals), notes.counted_until);
-        // Anyone can forge a VIP's clients, so as many again are kept for tenants. The last third is shared out.
+        // Anyone can forge a VIP's clients, so as many again are kept for tenants. The rest is shared out, and its
+        // last half only among tenants.
         let room = cx.room_in_slot(key, &self.ports.aliases).clamp(LEAST_NOTES, (u32::MAX / 3).into());
-        let is_common = taken < room * if key.way == Way::ToVip { 1 } else { 2 };
-        let rations = (RATIONS * (3 * room).saturating_sub(taken).min(room)).div_ceil(room);
+        let (common, most) = if key.way == Way::ToVip { (room, room * 5 / 2) } else { (room * 2, room * 3) };
+        let is_common = taken < common;
+        let rations = (RATIONS * most.saturating_sub(taken).min(room)).div_ceil(room);
         let ration = |nth| self.ration(key, class, nth, policy);
         let is_spent = |&nth: &u64| self.ports.hold_downs.contains(ration(nth), now_ns);
         if is_common || rations.checked_sub(1).is_some_and(|last| !is_spent(&last)) {

@@ -372,3 +372,15 @@ fn one_vips_or_tenants_flood_of_refusals_keeps_no_other_ones_clients_from_being_
         }
     }
 }
+
+#[test]
+fn floods_at_any_number_of_vips_keep_no_tenant_out() {
+    let mut config = one_vip();
+    config.vips = Vec::from_iter(
+        (0..200).map(|n| ferry_wire::config::Vip::new(nth(VIP, n).into(), vec![backend(1, 1)])),
+    );
+    let mut tier = successor(&config);
+    tier.cx.flows_per_slot = 4096;
+    (0..40_000).for_each(|n| _ = tier.send(Outside, &udp(nth(CLIENT, n), nth(VIP, n % 200))));
+    assert!(retry(&mut tier, Tenants, &udp(TENANT, SERVER)).is_some());
+}
