@@ -705,6 +705,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [old-disk-not-repaired](bugs/old-disk-not-repaired.md) (**open**): on an operator's etcd, one old disk can leave the tier with no leader
 - [oversize-change](bugs/oversize-change.md): one large change left the tier with no leader
 - [own-etcd-rewind](bugs/own-etcd-rewind.md): an unmodified etcd votes on an old disk
+- [parts-look-damaged](bugs/parts-look-damaged.md): a large tier's log did not come back after a power cut
 - [quorum-after-full-disks](bugs/quorum-after-full-disks.md): the log is slow to return after all its disks were full
 - [read-only-disk](bugs/read-only-disk.md): after a power loss, one read-only disk keeps the log down, though two disks are good
 - [reboot-deadlock](bugs/reboot-deadlock.md): rebooting one host at a time can stop all traffic
