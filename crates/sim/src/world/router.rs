@@ -32,10 +32,13 @@ pub struct Router {
 impl Router {
     /// For how long the one of these switches has been ready that has been so for longest.
     fn ready_for(&mut self, now: Time, ready: &[SwitchId]) -> Option<Duration> {
-        self.passing_since.retain(|id, _| ready.contains(id));
-        for &id in ready {
-            let is_first = now - *self.first_ready_at.get_or_insert(now) < crate::ms(100);
-            self.passing_since.entry(id).or_insert((!is_first).then_some(now));
+        // This runs at every event, and they seldom change.
+        if !self.passing_since.keys().eq(ready) {
+            self.passing_since.retain(|id, _| ready.contains(id));
+            for &id in ready {
+                let is_first = now - *self.first_ready_at.get_or_insert(now) < crate::ms(100);
+                self.passing_since.entry(id).or_insert((!is_first).then_some(now));
+            }
         }
         self.passing_since.values().map(|since| since.map_or(Duration::MAX, |it| now - it)).max()
     }
