@@ -347,6 +347,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-to-dead-hop](bugs/backlog-to-dead-hop.md): after a short cut, packets go to a next hop that is known to be dead
 - [billed-unsent](bugs/billed-unsent.md): packets that never left were billed
 - [bundle-downgrade](bugs/bundle-downgrade.md) (**open**): a next hop that goes back to bundles of version 1 loses a second of packets
+- [checked-tenants](bugs/checked-tenants.md) (**open**): a change of the tenants goes over every checked router
 - [dead-hop](bugs/dead-hop.md): flows leave a dead next hop after more than 1.5 s
 - [dear-backend-stream](bugs/dear-backend-stream.md): a backend's stray datagram cost a digest for every VIP of the tier
 - [egress-drops](bugs/egress-drops.md): a worker drops the tier's own bursts on a link that has room for them

@@ -23,6 +23,9 @@ To fill no spare during an outage would let a next hop that has died for good ke
 Commit 9d3d1b0f has part of a fix: it covers both restarts, but still fills a spare that joins during the outage if there is no other.
 It has yet to be merged. The lost packet for which it was once left out [was the test's own](shared-check.md#fix).
 
+## A fix that is not merged
+Commit a7c6f456 has a fix, with its tests. It is in the history by a merge that changes nothing, since it has not been through all of the races and the seeds.
+
 ## Tests
 - Expected to fail: `an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled` in `crates/sim/tests/races/size/destinations.rs`
 - Expected to fail: `an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next_hops_outage` in `crates/sim/tests/races/size/destinations.rs`

@@ -23,6 +23,8 @@ The second fits [core-wait](core-wait.md). A delay counts from a packet's schedu
 
 A later run, on a host that stole 11 to 34% of the time, had delays of 54 to 74 ms. It also showed [complete-with-dead-instance](complete-with-dead-instance.md), which is mended.
 
+`rescale-at-70` failed likewise in one run of `make test` at 49c57847, with 57 ms. The runner itself sent 30 ms late, and packets took 38 ms with no operation running. That was not traced either.
+
 ## Fix
 None. A failed scenario test now keeps its report and its processes' logs, and prints their folder.
 

@@ -24,5 +24,8 @@ A worker's report names only the first 64 silent next hops. The leader takes a f
 Commit 9d3d1b0f has one: a worker whose list is full also names, for each side, the next hop that answers best.
 It has yet to be merged. The lost packet for which it was once left out [was the test's own](shared-check.md#fix).
 
+## A fix that is not merged
+Commit a7c6f456 has a fix, with its tests. It is in the history by a merge that changes nothing, since it has not been through all of the races and the seeds.
+
 ## Tests
 - Expected to fail: `nor_does_it_matter_how_many_of_them_answer_nobody` in `crates/protocol/src/coordinator/detector/sides.rs`
