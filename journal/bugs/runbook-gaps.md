@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D69"]
-harm = "lost packets"
-summary = "The runbook's upgrade leaves the old announcer running and fails with automatic ids, and its steps for a new switch leave out BGP."
-when = "A tier with BGP or with `ferry-instance@auto` is upgraded, or gets a switch, by the runbook's commands."
-effect = "The commands fail or leave an old process. With an announcer of ad4df48b, each reload of BIRD loses some packets."
-remedy = "Restart `ferry-announce` in an upgrade, give `ferry roll` the unit `'ferry-instance@*'`, and set up BGP on a new switch's host."
+status = "mended"
 mechanism = "Commands, the API and upkeep"
 +++
 # runbook-gaps: some of the runbook's steps fail or are incomplete
@@ -22,8 +15,16 @@ An independent test followed the runbook under systemd at 2c715550.
 ## Cause
 The runbook's test does none of these things, or does the missing step itself.
 
-## A fix to try
-Restart every long-running unit in the upgrade's commands, complete the other steps, and have `tools/follow-runbook` try them.
+## Fix
+The upgrade restarts `'ferry-instance@*'`, and then the announcer and the scheduler, with its multiplexer, on each host that runs them. The steps for a new switch give it the edge address, BIRD and a place on the router.
+A switch's unit reads a file of its own after `ferry.env`, so a host can run several at different addresses. That last has not been run.
+
+`tools/follow-runbook` now upgrades a host with an automatic id and hosts with a scheduler, and demands that every process runs the new program. It has the new switch announced, and reboots two control hosts in turn.
+Each of its hosts has a firewall that lets in only what the runbook's table lists.
+
+## Cost
+None.
 
 ## Tests
-None has been written yet.
+- `the_upgrade_restarts_every_unit_that_keeps_running` in `crates/ferry/tests/commands/units.rs`
+- `make deb-test`

@@ -63,3 +63,24 @@ fn a_switch_holds_up_its_host_for_a_limited_time_and_never_the_log() {
     // systemd holds back the start of a unit that is ordered either way against one that is stopping.
     assert!(values("After=").chain(values("Before=")).all(|units| !units.contains("ferry-")));
 }
+
+#[test]
+fn the_upgrade_restarts_every_unit_that_keeps_running() {
+    let runbook = fs::read_to_string(format!("{ROOT}/docs/runbook.md")).unwrap();
+    let section = runbook.split("\n## An upgrade\n").nth(1).unwrap().split("\n### ").next().unwrap();
+    let commands = String::from_iter(section.split("```").skip(1).step_by(2));
+    let stand_ins =
+        format!(r#"{PRETEND} dpkg() {{ :; }}; ferry() {{ FERRY_HOST=a FERRY_INSTANCE=2 eval "$3"; }}"#);
+    let script = format!("{stand_ins}\n{}", commands.replace("sh\n", "\n"));
+    let done =
+        String::from_utf8(Command::new("bash").args(["-c", &script]).output().unwrap().stdout).unwrap();
+    let is_restarted = |unit: &str| done.lines().any(|line| line.contains("restart ") && line.contains(unit));
+
+    for file in fs::read_dir(format!("{ROOT}/deploy/systemd")).unwrap().map(|it| it.unwrap().path()) {
+        let (text, unit) = (fs::read_to_string(&file).unwrap(), file.file_stem().unwrap().to_str().unwrap());
+        let whole = text.lines().find_map(|line| line.strip_prefix("PartOf=")?.strip_suffix(".service"));
+        assert!(!text.contains("Restart=always") || is_restarted(whole.unwrap_or(unit)), "{unit}: {done}");
+    }
+    // A host with an automatic id has no unit of that number.
+    assert!(is_restarted("ferry-instance@*"), "{done}");
+}
