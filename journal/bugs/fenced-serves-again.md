@@ -23,5 +23,18 @@ In both runs the instance has outlived the log and the switches. After a power c
 That would cost those flows, or a wait for the operator, whenever just the control hosts lose power. It is a choice between a right answer and open flows, which was made for the flows. So this stays a bug.
 [The model](../decisions/resumption.md) behind the present rule leaves out moves, changes of voters and late messages.
 
+## Why no rule can mend all of it
+Cut the instance off from every other node at some moment, and copy the disks of the log and the switches just after. Two runs go on from there.
+
+1. The instance is failed over. Its successor serves and dies, and the log and the switches start again from the copies.
+2. Their hosts lose power at the moment of the copy, and start again at the same time as in the first run.
+
+When the cut heals, every node that is heard has the same disk in both runs, and the instance has received the same messages at the same times. So any rule does the same in both.
+In the second run the instance has the only copy of flows that nobody has reset, and must serve them with nobody awake. So it serves in the first too.
+
+## A fix to try for the rest
+In the test above the copies are two seconds older than the instance's last lease, so the runs differ. Each renewal follows a write of the head. If it carried the head's counter, and the worker reported that in a roll call, the leader would know that its log is an old copy.
+It would still not know whether anybody was fenced, so it would have to end every instance's flows, also when last night's snapshots are put back and nothing has failed since. Today those flows go on. This has not been built.
+
 ## Tests
 - Expected to fail: the case `witnesses:all-rewound` in `tools/promises/cases/witnesses.py`
