@@ -152,7 +152,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [roll-drained](bugs/roll-drained.md): a roll left all traffic on an instance that an operator had drained
 - [roll-fills](bugs/roll-fills.md): a roll filled an instance that an operator had drained
 - [roll-shrinks](bugs/roll-shrinks.md): a roll does not refill an instance that was once drained
-- [runbook-gaps](bugs/runbook-gaps.md) (**open**): some of the runbook's steps fail or are incomplete
+- [runbook-gaps](bugs/runbook-gaps.md): some of the runbook's steps fail or are incomplete
 - [scale-hangs](bugs/scale-hangs.md): an operation never ended while the witnesses lacked the log
 - [search-blames-leader](bugs/search-blames-leader.md): `vip add` said that no leader answered when a slot could not be searched
 - [shared-user](bugs/shared-user.md): on the runbook's hosts, a switch can read the coordinator's and the log's keys
@@ -164,7 +164,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Configuration
 
-- [bulk-change](bugs/bulk-change.md) (**open**): a change to all tenants deposes the leader that is asked
 - [crowded-search](bugs/crowded-search.md): other tenants' flows hid the one that a new backend would end
 - [cut-config](bugs/cut-config.md): a file that was cut short near its end was accepted
 - [default-slots](bugs/default-slots.md): with one public address, the default `slots` left each 1,000 ports and not the promised 1,500
@@ -672,6 +671,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## The log and its witnesses
 
 - [backup-at-quota](bugs/backup-at-quota.md): no backup could be taken of a full etcd
+- [bulk-change](bugs/bulk-change.md) (**open**): a change to all tenants deposes the leader that is asked
 - [cloned-disk](bugs/cloned-disk.md): a member on a copy of another's disk took that member's id
 - [damaged-disk](bugs/damaged-disk.md): one wrong bit on one disk of the log is copied over the two good ones, and into backups
 - [disk-from-before-restore](bugs/disk-from-before-restore.md): one disk of an earlier log overwrote both good ones
