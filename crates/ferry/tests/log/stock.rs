@@ -137,7 +137,7 @@ async fn a_tier_is_founded_compacted_saved_and_restored_under_another_prefix() {
     let log = |prefix| format!("--log https://{host}:12379 --log-prefix {prefix} --keys east");
     let coordinator =
         |port, prefix| format!("coordinator --id 0 --coordinators {host}:{port} {}", log(prefix));
-    cluster.spawn(FERRY, &format!("{} --log-retention 1s", coordinator(7000, "/a/")));
+    let said = cluster.spawn(FERRY, &format!("{} --log-retention 1s", coordinator(7000, "/a/")));
     cluster.ferry(&format!("init --new --api {host}:7001 --keys east"));
     let config = cluster.ferry(&format!("config --api {host}:7001 --keys east"));
 
@@ -145,6 +145,7 @@ async fn a_tier_is_founded_compacted_saved_and_restored_under_another_prefix() {
     let founded = schema::read_head_at(member.clone().status().await.unwrap().header.revision);
     let gone = eventually("compaction", async || member.clone().txn(founded.clone()).await.err()).await;
     assert!(format!("{gone:#}").contains("compacted"), "{gone:#}");
+    assert!(fs::read_to_string(said).unwrap().contains("--max-request-bytes"));
 
     cluster.ferry(&format!("backup saved {}", log("/a/")));
     cluster.ferry(&format!("restore saved {}", log("/b/")));

@@ -1,4 +1,4 @@
-//! What a coordinator does for an etcd cluster that it does not run: compaction.
+//! What a coordinator does for an etcd cluster that it does not run: compaction, and a check of its request limit.
 //!
 //! The leader rewrites the head five times a second, and etcd keeps every revision until somebody compacts it. With
 //! etcd's defaults nobody does, and the database reaches its quota in about eight weeks. Compaction discards the old
@@ -10,10 +10,12 @@ use anyhow::Result;
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
-use super::rpc::{Connection, Op, Txn};
+use super::rpc::{Compare, Connection, Op, Txn};
 use super::{Store, schema};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// Just more than etcd's transport takes by default.
+const PROBE_BYTES: usize = (2 << 20) + 1;
 
 #[derive(Clone, Debug, clap::Args)]
 #[group(id = "upkeep")]
@@ -54,6 +56,12 @@ pub enum Outcome {
 
 /// Runs for as long as the coordinator does. `store` must be its own, so that no commit waits behind it.
 pub async fn run(mut store: Store, options: Options) {
+    if store.is_operators() && is_limit_low(store.best_member().await).await {
+        warn!(
+            "etcd has its default limit on requests, which a large tier outgrows while format 9 is active; until \
+             format 10 is, give every member --max-request-bytes=33554432"
+        );
+    }
     if options.compaction == Compaction::Never {
         return;
     }
@@ -96,4 +104,11 @@ async fn has_only_our_keys(member: &Connection) -> bool {
     let Ok(ours) = member.clone().txn(schema::count_keys()).await else { return false };
     let everything = Txn { success: vec![Op::count(&[0], &[0]).at(ours.header.revision)], ..Txn::default() };
     member.without_prefix().txn(everything).await.is_ok_and(|all| all.count() == ours.count())
+}
+
+/// The request only reads, so etcd neither stores nor replicates it.
+async fn is_limit_low(member: Connection) -> bool {
+    let large = Txn { compare: vec![Compare::equal(b"probe", vec![0; PROBE_BYTES])], ..Txn::default() };
+    let answer = timeout(TIMEOUT, member.txn(large)).await;
+    matches!(answer, Ok(Err(error)) if format!("{error:#}").contains("larger than max"))
 }
