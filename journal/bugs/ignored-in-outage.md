@@ -4,7 +4,7 @@ severity = "low"
 breaks = ["B1", "D61"]
 harm = "outage"
 summary = "While a next hop is down, the tier can fill a spare that this next hop ignores."
-when = "A next hop ignores a spare, and then stops answering every instance. The spare joins during the outage or just before it, or all coordinators restart during it, and the tier grows."
+when = "A next hop has stopped answering every instance. A spare that it would ignore joins during the outage or just before it, and the tier grows with no other spare to use."
 effect = "Flows move to an instance whose packets that next hop will not take when it is back."
 remedy = "Mend the firewall, or drain the instance once `ferry status` shows that it is ignored."
 +++
@@ -15,14 +15,25 @@ remedy = "Mend the firewall, or drain the instance once `ferry status` shows tha
 A review of the fix for [ignored-filled](ignored-filled.md) found that this part remained. It has been shown by the tests below, and not on real processes.
 
 ## Cause
-The leader knows that a next hop ignores a spare only if it has seen it answer another instance meanwhile. It keeps that in memory alone, for five minutes, and a new worker has no such history.
+The leader knows that a next hop ignores a spare only if that next hop has answered another instance meanwhile. It kept that in memory alone, and forgot it when the spare restarted.
 
 ## Fix
-To fill no spare during an outage would let a next hop that has died for good keep the tier from growing.
+Both restarts are mended. A worker reports for how long each next hop has been silent, and when it last answered, so new coordinators know what the old ones did. A coordinator keeps the start of a silence across a worker's lives.
 
-Commit 9d3d1b0f has part of a fix: it covers both restarts, but still fills a spare that joins during the outage if there is no other.
-It has yet to be merged. The lost packet for which it was once left out [was the test's own](shared-check.md#fix).
+A spare that the next hop has never answered is also chosen after those that it answered until the outage.
+
+## What is left
+If such a spare is the only one, it is filled. Take two runs in which the next hop goes down before the spare first starts, and which differ only in whether its firewall has the spare's address.
+No node receives anything from the next hop in either, so the tier does the same in both. Either it fills the ignored spare, or it refuses a sound one.
+To refuse would let any dead host among a thousand keep every new instance out, so the tier fills it.
+
+## Cost
+An optional field in a worker's report, which is sent only in format 10. A host that takes over an ignored instance's number during the outage is taken for ignored too, for five minutes at most.
 
 ## Tests
-- Expected to fail: `an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled` in `crates/sim/tests/races/size/destinations.rs`
-- Expected to fail: `an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next_hops_outage` in `crates/sim/tests/races/size/destinations.rs`
+In `crates/sim/tests/races/size/destinations.rs`:
+- `an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled`
+- `an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next_hops_outage`
+- `nor_is_it_filled_after_either_restart_though_it_is_the_only_spare`
+- `a_spare_that_joins_during_a_next_hops_outage_is_filled_last`
+- Expected to fail: `an_ignored_spare_that_joins_during_the_outage_is_not_filled_though_it_is_the_only_one`

@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = ["D62", "N123"]
-harm = "outage"
-summary = "An instance that has lost all of the named tenants' next hops keeps its flows, if the 64 lowest of them answer no pings."
-when = "The 64 next hops with the lowest addresses answer no instance's pings, and one instance loses its way to all of the named tenants' next hops."
-effect = "That instance is not emptied, and its flows' packets for those tenants are lost."
-remedy = "Let next hops answer pings, or drain the instance."
+status = "mended"
 +++
 
 # named-side-many: 64 mute next hops hide that an instance has lost a whole side
@@ -21,8 +14,11 @@ With 60 mute next hops it was emptied after 34 s.
 A worker's report names only the first 64 silent next hops. The leader takes a full list for the loss of the whole side (`names_all` in `detector/sides.rs`), so the sound workers seem to have lost it too.
 
 ## Fix
-Commit 9d3d1b0f has one: a worker whose list is full also names, for each side, the next hop that answers best.
-It has yet to be merged. The lost packet for which it was once left out [was the test's own](shared-check.md#fix).
+A worker whose list is full also names, for each side, the next hop that answers best. The leader takes no side for lost that has one.
+
+## Cost
+An optional field in a worker's report, which is sent only in format 10.
 
 ## Tests
-- Expected to fail: `nor_does_it_matter_how_many_of_them_answer_nobody` in `crates/protocol/src/coordinator/detector/sides.rs`
+- `nor_does_it_matter_how_many_of_them_answer_nobody` in `crates/protocol/src/coordinator/detector/sides.rs`
+- `a_report_that_is_full_of_silent_next_hops_names_one_that_answers` in `crates/protocol/src/next_hop/tests.rs`

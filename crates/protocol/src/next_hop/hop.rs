@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::Time;
 use ferry_wire::barrier_ping::BarrierPing;
+use ferry_wire::{Side, Time};
 
 use super::path::Path;
 use crate::LIVENESS_PROBE_PORT;
@@ -20,6 +20,8 @@ const LATE_AFTER: u8 = 16;
 const LATE_AT_FIRST_AFTER: u8 = 3;
 /// For this long after it has dropped a ping and answered the repeat, a next hop is taken to limit its answers.
 const LIMITS_FOR: Duration = Duration::from_secs(60);
+/// The named tenants count as a side of their own, which comes last.
+pub const SIDES: usize = Side::ALL.len() + 1;
 
 pub struct Hop {
     pub via: SocketAddr,
@@ -36,6 +38,10 @@ pub struct Hop {
     pub probed_at: Option<Time>,
     /// When it last fell silent, or answered again.
     pub liveness_changed_at: Time,
+    /// When it last answered, while it had answers to spare.
+    pub answered_freely_at: Option<Time>,
+    /// For each side, and then for the named tenants, whether one of their routes has it.
+    pub sides: [bool; SIDES],
     pub limits_until: Time,
     pub alive_elsewhere_until: Time,
     pub given_up_until: Time,
@@ -54,6 +60,8 @@ impl Hop {
             are_copies_unanswered: false,
             probed_at: None,
             liveness_changed_at: Time::ZERO,
+            answered_freely_at: None,
+            sides: Default::default(),
             limits_until: Time::ZERO,
             alive_elsewhere_until: Time::ZERO,
             given_up_until: Time::ZERO,
@@ -96,6 +104,9 @@ impl Hop {
         self.slow_answers_left =
             if round_trip < wait_in_hold { LATE_AFTER } else { self.slow_answers_left.saturating_sub(1) };
         self.note_whether_dropped(now, round_trip, self.paths[usize::from(barrier_ping.port)].unanswered_for);
+        if !self.paths[0].is_sparing() {
+            self.answered_freely_at = Some(now);
+        }
         (self.are_copies_unanswered, self.alive_elsewhere_until) = (false, Time::ZERO);
         self.paths.iter_mut().for_each(|path| path.note_next_hop_answers(now, barrier_ping));
     }

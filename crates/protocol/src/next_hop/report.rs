@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::Time;
-use ferry_wire::message::{MAX_SILENT_NEXT_HOPS, News};
+use ferry_wire::format::FORMAT_10;
+use ferry_wire::message::{MAX_SILENT_NEXT_HOPS, News, NextHopSilence};
+use ferry_wire::{Network, Time};
 
-use super::hop::Hop;
+use super::hop::{Hop, SIDES};
 use super::{NextHops, PATHS_PER_HOP};
 use crate::membership::Membership;
 
@@ -35,6 +36,15 @@ impl Report {
 }
 
 impl NextHops {
+    /// Takes the position of each next hop with each network that it leads to.
+    pub(super) fn configure_sides(&mut self, uses: &[(usize, Network)]) {
+        self.hops.iter_mut().for_each(|hop| hop.sides = Default::default());
+        for &(position, network) in uses {
+            let side = if network.named_tenant().is_some() { SIDES - 1 } else { network.side() as usize };
+            self.hops[position / PATHS_PER_HOP].sides[side] = true;
+        }
+    }
+
     pub fn note_full(&mut self, now: Time, via: SocketAddr) {
         if self.report.full_at.insert(via, now).is_none() {
             self.report.due_at = now;
@@ -63,13 +73,38 @@ impl NextHops {
         (report.due_at, report.rests_until) =
             (now + REPORT_EVERY, Some(now + REST_EACH * self.hops.len() as u32));
         report.full_at.retain(|_, at| now - *at < FULL_FOR);
+        let (silent, sparing) =
+            (self.first_that(Hop::is_silent), self.first_that(|hop| hop.paths[0].is_sparing()));
+        let history = |hop: &Hop| NextHopSilence {
+            has_lasted: now - hop.liveness_changed_at,
+            answered_ago: hop.answered_freely_at.map(|at| now - at),
+        };
+        let (mut silences, mut answering) = Default::default();
+        if membership.table().format >= FORMAT_10 {
+            silences = silent.iter().filter_map(|&via| self.hop(via)).map(history).collect();
+            if sparing.len() == MAX_SILENT_NEXT_HOPS {
+                answering = self.best_of_each_side();
+            }
+        }
         membership.tell_coordinators(News::NextHops {
-            silent: self.silent().take(MAX_SILENT_NEXT_HOPS).collect(),
-            sparing: self.first_that(|hop| hop.paths[0].is_sparing()),
+            silences,
+            answering,
+            silent,
+            sparing,
             full: self.report.full_at.keys().copied().take(MAX_SILENT_NEXT_HOPS).collect(),
             late: self.first_that(Hop::is_late),
         });
         self.report.due_at
+    }
+
+    /// A full list cannot show that a side still has a next hop that answers.
+    fn best_of_each_side(&self) -> Vec<(SocketAddr, bool)> {
+        let best = |side: usize| {
+            let answering =
+                self.hops.iter().filter(|hop| hop.sides[side] && hop.is_known() && !hop.is_silent());
+            answering.map(|hop| (hop.via, !hop.paths[0].is_sparing())).max_by_key(|&(_, can_spare)| can_spare)
+        };
+        (0..SIDES).filter_map(best).collect()
     }
 
     fn first_that(&self, is_named: impl Fn(&Hop) -> bool) -> Vec<SocketAddr> {

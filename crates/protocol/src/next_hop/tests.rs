@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use ferry_wire::barrier_ping::BarrierPing;
 use ferry_wire::log::Move;
-use ferry_wire::message::Order;
+use ferry_wire::message::{Message, News, Order, Report};
 use ferry_wire::packet::build::{Packet, Transport};
 use ferry_wire::packet::{icmp, ipv4};
 use ferry_wire::table::{Applicant, Member, RoutingTable};
@@ -432,4 +432,23 @@ fn no_flow_leaves_a_next_hop_because_its_tenants_are_more_than_it_answers_pings(
         300,
         "all leave it once it has died"
     );
+}
+
+#[test]
+fn a_report_that_is_full_of_silent_next_hops_names_one_that_answers() {
+    let route = |number| {
+        ROUTE
+            .replace("0.0.0.0/0", &format!("198.51.100.{number}/32"))
+            .replace("127.0.0.1:4789", &hop(number).to_string())
+    };
+    let mut egress = egress(&(1..=70).map(route).collect::<Vec<_>>().join("\n"), 1400);
+    ping(&mut egress, 0..3, |via, _| via == hop(69));
+    let (mut membership, mut out) = (membership(), Outbox::default());
+    egress.flush(at(4_000_000), Duration::ZERO, ME, &mut membership, &mut out, &mut 0);
+    membership.poll(at(4_000_000), &mut out);
+    let named = out.messages.into_iter().find_map(|(.., message)| match message {
+        Message::Report(_, Report::Member(_, News::NextHops { answering, .. })) => Some(answering),
+        _ => None,
+    });
+    assert_eq!(named, Some(vec![(hop(69), true)]));
 }

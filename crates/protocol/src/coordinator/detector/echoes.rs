@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use ferry_wire::message::MAX_SILENT_NEXT_HOPS;
+use ferry_wire::message::{MAX_SILENT_NEXT_HOPS, NextHopSilence};
 use ferry_wire::{Owner, Time, WorkerId};
 
 use super::routes::RouteIndex;
@@ -20,6 +20,9 @@ const NOTICED_WITHIN_EACH: Duration = Duration::from_millis(10);
 /// A next hop that has answered nobody for this long has no connections left to protect, and bars no instance.
 const OUTAGE_LASTS: Duration = Duration::from_mins(5);
 
+/// The times in a [`Report`] are this much ahead of the clock, so that they can lie before this process began.
+const HISTORY: Duration = Duration::from_mins(60);
+
 /// Each worker's last report of its next hops.
 #[derive(Default)]
 pub struct Echoes(BTreeMap<WorkerId, Report>);
@@ -32,9 +35,9 @@ struct Report {
     sparing: Vec<SocketAddr>,
     late: Vec<SocketAddr>,
     at: Time,
-    /// For each of `silent`, when it was first listed.
+    /// For each of `silent`, since when this worker, or an earlier life of it, has found it so.
     silent_since: Vec<Time>,
-    /// For each of `sparing`, when the last report came that left it out.
+    /// For each of `sparing`, when it last had answers to spare for this life of the worker.
     answered_at: Vec<Option<Time>>,
 }
 
@@ -57,21 +60,31 @@ impl Echoes {
         now: Time,
         from: Owner,
         silent: &[SocketAddr],
+        silences: &[NextHopSilence],
         sparing: &[SocketAddr],
         late: &[SocketAddr],
     ) {
-        let last = self.0.get(&from.worker).filter(|last| last.from == from);
+        let ago = move |span| now + HISTORY.saturating_sub(span);
+        let (now, last) = (ago(Duration::ZERO), self.0.get(&from.worker));
+        // In format 9 a worker gives no history.
+        let history = |via| silences.get(silent.binary_search(&via).ok()?);
+        // A restart does not get an instance past a firewall.
+        let silent_since = |&via: &_| {
+            let reported = history(via).map(|it| ago(it.has_lasted));
+            last.and_then(|it| it.silent_since(via)).or(reported).unwrap_or(now)
+        };
+        let answered_at = |&via: &_| match last.filter(|last| last.from == from) {
+            Some(last) => last.answered_at(via),
+            None => Some(ago(history(via)?.answered_ago?)),
+        };
         let report = Report {
             from,
             silent: silent.into(),
             sparing: sparing.into(),
             late: late.into(),
             at: now,
-            silent_since: silent
-                .iter()
-                .map(|&via| last.and_then(|it| it.silent_since(via)).unwrap_or(now))
-                .collect(),
-            answered_at: sparing.iter().map(|&via| last?.answered_at(via)).collect(),
+            silent_since: silent.iter().map(silent_since).collect(),
+            answered_at: sparing.iter().map(answered_at).collect(),
         };
         self.0.insert(from.worker, report);
     }
@@ -88,7 +101,7 @@ impl Echoes {
 
     /// Whether this worker finds a next hop silent, and did not at that time.
     pub fn has_lost_one_since(&self, time: Time, worker: Owner) -> bool {
-        self.reports(&[worker]).any(|report| report.silent_since.iter().any(|&since| since > time))
+        self.reports(&[worker]).any(|report| report.silent_since.iter().any(|&since| since > time + HISTORY))
     }
 
     /// Whether none of these workers finds a next hop silent.
@@ -105,7 +118,7 @@ impl Echoes {
     /// When a next hop was last known to answer one of these workers, unless that is long ago.
     pub fn answered_at(&self, now: Time, via: SocketAddr, workers: &[Owner]) -> Option<Time> {
         let last = self.reports(workers).filter_map(|report| report.answered_at(via)).max();
-        last.filter(|&last| now - last < OUTAGE_LASTS)
+        last.filter(|&last| now + HISTORY - last < OUTAGE_LASTS)
     }
 
     /// Whether one of these workers has found a next hop silent since well before it last answered another. If so it was

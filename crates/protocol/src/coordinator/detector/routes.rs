@@ -59,6 +59,10 @@ impl RouteIndex {
         self.by_side.iter().map(|of_side| of_side.len() as u32).sum()
     }
 
+    pub fn leads_to(&self, side: Side, via: SocketAddr) -> bool {
+        self.by_side[side as usize].contains_key(&via)
+    }
+
     /// Those that `edge.routes` lists.
     pub fn edge_next_hops(&self, side: Side) -> impl Iterator<Item = &SocketAddr> {
         self.edge.iter().filter(move |route| route.side == side).flat_map(|route| &route.via)

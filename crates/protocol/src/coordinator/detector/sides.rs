@@ -65,12 +65,16 @@ impl Sides {
         from: Owner,
         silent: &[SocketAddr],
         sparing: &[SocketAddr],
+        answering: &[(SocketAddr, bool)],
         routes: &RouteIndex,
     ) {
         let since = |known: Time, is_so| if is_so { known.min(now) } else { Time::NEVER };
         for (known, group) in self.workers.entry(from).or_insert(NEW).iter_mut().zip(GROUPS) {
-            known.silent_since = since(known.silent_since, group.is_all_in(silent, routes));
-            known.steady_since = since(known.steady_since, !group.is_all_in(sparing, routes));
+            let can_spare = answering.iter().filter(|&&(via, _)| group.has(via, routes)).map(|it| it.1).max();
+            known.silent_since =
+                since(known.silent_since, can_spare.is_none() && group.is_all_in(silent, routes));
+            known.steady_since =
+                since(known.steady_since, can_spare == Some(true) || !group.is_all_in(sparing, routes));
         }
     }
 
@@ -107,6 +111,13 @@ impl Sides {
 }
 
 impl Group {
+    fn has(self, via: SocketAddr, routes: &RouteIndex) -> bool {
+        match self.with_named {
+            true => routes.leads_to(self.side, via),
+            false => routes.edge_next_hops(self.side).any(|&it| it == via),
+        }
+    }
+
     fn is_all_in(self, report: &[SocketAddr], routes: &RouteIndex) -> bool {
         match self.with_named {
             true => names_all(routes.next_hops(self.side), report),
@@ -158,7 +169,9 @@ mod tests {
             now = Time::ZERO + Duration::from_secs(second);
             for id in 0..2 {
                 let report: Vec<_> = silent(id, second).take(MAX_SILENT_NEXT_HOPS).map(via).collect();
-                sides.handle_report(now, worker(id), &report, &report, &routes);
+                let answering =
+                    Vec::from_iter((!silent(id, second).contains(&100)).then(|| (via(100), true)));
+                sides.handle_report(now, worker(id), &report, &report, &answering, &routes);
             }
             let members = (0..4).filter(|&id| id != 2 || second >= 8).map(worker).collect();
             sides.look(now, &[worker(0)], &members, &routes);
@@ -178,13 +191,16 @@ mod tests {
         assert_eq!(lost(|worker, _| if worker == 1 { 1..101 } else { 0..0 }), Some(Side::Tenants));
     }
 
-    // Known issue: journal/bugs/named-side-many.md
     #[test]
-    #[should_panic(expected = "mute next hops hide the loss")]
     fn nor_does_it_matter_how_many_of_them_answer_nobody() {
         let with_mute = |mute: u16| lost(|worker, _| if worker == 1 { 1..101 } else { 1..1 + mute });
         assert_eq!(with_mute(60), Some(Side::Tenants));
         assert_eq!(with_mute(64), Some(Side::Tenants), "mute next hops hide the loss");
+        assert_eq!(
+            lost(|worker, _| if worker == 1 { 1..80 } else { 0..0 }),
+            None,
+            "it has not lost the rest"
+        );
     }
 
     #[test]

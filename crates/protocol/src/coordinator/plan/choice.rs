@@ -239,7 +239,8 @@ impl Fleet<'_> {
                 instance.backed_off,
                 instance.cordoned,
             );
-            let is_degraded = [instance.is_starting, instance.lacks_redundancy].map(|it| is_spare && it);
+            let is_degraded = [instance.is_starting, instance.may_be_ignored, instance.lacks_redundancy]
+                .map(|it| is_spare && it);
             (
                 *goal != Goal::Fill(id),
                 instance.needs_drain,

@@ -198,9 +198,7 @@ fn a_drain_needs_room_for_timed_out_flows_until_they_may_give_way() {
     assert_eq!(script.wait(s(5)).serving(), [1]);
 }
 
-// Known issue: journal/bugs/ignored-in-outage.md
 #[test]
-#[should_panic(expected = "the ignored spare was filled")]
 fn an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled() {
     let mut script = tier_with_a_firewall(1, 3, &[1]);
     script.wait(s(2));
@@ -210,9 +208,7 @@ fn an_ignored_spare_that_restarts_during_the_next_hops_outage_is_not_filled() {
     assert!(!script.wait(s(5)).serving().contains(&1), "the ignored spare was filled");
 }
 
-// Known issue: journal/bugs/ignored-in-outage.md
 #[test]
-#[should_panic(expected = "the ignored spare was filled")]
 fn an_ignored_spare_is_not_filled_after_the_coordinators_restart_during_the_next_hops_outage() {
     let mut script = tier_with_a_firewall(1, 3, &[1]);
     script.wait(s(2));
@@ -270,4 +266,38 @@ fn a_scale_that_a_long_stall_leaves_uneven_says_so_and_is_made_up_for() {
     assert!(shares(&script)[5] < 256);
     script.world.nodes[at].paths[1].delay = delay;
     assert_eq!(shares(script.wait(s(20))), [256; 6]);
+}
+
+#[test]
+fn nor_is_it_filled_after_either_restart_though_it_is_the_only_spare() {
+    for does_spare_restart in [true, false] {
+        let mut script = tier_with_a_firewall(1, 2, &[1]);
+        ignore(script.wait(s(2)), 0);
+        match does_spare_restart {
+            true => ignore(script.wait(s(3)).terminate(1, ms(10)), 1),
+            false => _ = script.wait(s(3)).now(&COORDINATORS, Harm::Crash, ms(100)),
+        }
+        assert!(matches!(ask_unforced(script.wait(s(8)), Goal::Scale(2)), Response::Rejected(_)));
+    }
+}
+
+/// Instance 1 is away as the outage begins, and comes back behind a firewall. Returns who serves after a growth.
+fn grow_after_a_spare_has_joined_in_an_outage(instances: u16) -> Vec<u16> {
+    let mut script = tier_with_a_firewall(1, instances.into(), &[]);
+    script.terminate(1, s(4)).wait(s(1));
+    (0..instances).for_each(|instance| ignore(&mut script, instance));
+    ask_unforced(script.wait(s(10)), Goal::Scale(2));
+    script.wait(s(5)).serving()
+}
+
+#[test]
+fn a_spare_that_joins_during_a_next_hops_outage_is_filled_last() {
+    assert_eq!(grow_after_a_spare_has_joined_in_an_outage(3), [0, 2]);
+}
+
+// Known issue: journal/bugs/ignored-in-outage.md
+#[test]
+#[should_panic(expected = "the ignored spare was filled")]
+fn an_ignored_spare_that_joins_during_the_outage_is_not_filled_though_it_is_the_only_one() {
+    assert!(grow_after_a_spare_has_joined_in_an_outage(2) == [0], "the ignored spare was filled");
 }
