@@ -21,5 +21,8 @@ Only a running coordinator that has read the write can put it back. From format 
 ## A fix to try
 Switches have the later table on their disks, and could offer it as they do after a restore. That has not been tried. The bundled log does not have this bug, since its members catch up before they vote.
 
+## A fix that is not merged
+Commit 5a027b9f has each coordinator keep a copy of the log. It is in the history by a merge that changes nothing, since it has not been through all of the races and the seeds.
+
 ## Tests
 - Expected to fail: the case `own-etcd:old-disk` in `tools/promises/cases/own_etcd.py`
