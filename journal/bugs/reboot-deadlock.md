@@ -15,12 +15,13 @@ The runbook says to reboot one host at a time, and not what to wait for.
 
 ## Fix
 A member that has had SIGTERM stays while another does not vote, as a switch stays for its vote (`crates/node/src/log/member/leaving.rs`). The first host's member then catches up, the second's exits, and the log keeps its quorum throughout.
-It stays only while a coordinator is writing to the log, and for 80 s at most. That is also enough for the switch beside it to resign, if the first host does not come back.
+It stays only while a coordinator is writing to the log, and for 40 s at most. That is also enough for the switch beside it to resign, if the first host does not come back and the router's hold time is the default.
+It asks the others at the addresses that the log lists. With its own list, which is old after `ferry log-move`, every documented restart waited for the whole time.
 
 To order the units instead would [keep a member from starting](last-voters.md#review) while its host's switch is stopping.
 
 ## Cost
-While one member is down and a coordinator leads, `systemctl stop` of a second takes 80 s. SIGINT ends it at once.
+While one member is down and a coordinator leads, `systemctl stop` of a second takes 40 s. SIGINT ends it at once.
 
 ## Tests
 - `a_member_stays_until_another_that_was_restarted_votes_again` in `crates/ferry/tests/log/leaving.rs`

@@ -4,6 +4,7 @@
 //! member was back, the log would be down until that host had booted. And its shutdown waits for its switch, which may be
 //! waiting for a leader.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -22,8 +23,8 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 /// A coordinator that leads writes the head five times a second, and is replaced within about one.
 const UNUSED_AFTER: Duration = Duration::from_secs(3);
 /// Longer than a host takes from answering ssh to starting its units, and than a switch beside this member takes to leave.
-/// systemd kills a unit after 90 s.
-const LONGEST_STAY: Duration = Duration::from_secs(80);
+/// An operator who means to stop the log waits for all of it.
+const LONGEST_STAY: Duration = Duration::from_secs(40);
 
 impl Supervisor {
     /// Returns once this member has had SIGTERM, and may exit.
@@ -34,8 +35,12 @@ impl Supervisor {
             sleep(LOOK_EVERY).await;
         }
         let own = self.connect(self.options.listening())?;
-        let others =
-            self.options.others().map(|(_, member)| self.connect(member)).collect::<Result<Vec<_>>>()?;
+        let others = self
+            .other_members(&own)
+            .await
+            .into_iter()
+            .map(|member| self.connect(member))
+            .collect::<Result<Vec<_>>>()?;
         if !all_vote(&others).await && read_head(&own, schema::read_own_head()).await.is_some() {
             info!(
                 "asked to exit; staying until both other members vote, or no coordinator uses the log. SIGINT ends it at once"
@@ -47,6 +52,18 @@ impl Supervisor {
             }
         }
         Ok(())
+    }
+
+    /// One may have moved since this member was started with its list, so the log's own list comes first.
+    async fn other_members(&self, own: &Connection) -> Vec<SocketAddr> {
+        let listed =
+            timeout(TIMEOUT, own.clone().members()).await.ok().and_then(Result::ok).unwrap_or_default();
+        let address = |(id, configured): (u8, SocketAddr)| {
+            let url =
+                listed.iter().find(|it| it.name == format!("log-{id}")).and_then(|it| it.client_urls.first());
+            url.and_then(|it| it.strip_prefix("https://")?.parse().ok()).unwrap_or(configured)
+        };
+        self.options.others().map(address).collect()
     }
 }
 
