@@ -15,7 +15,7 @@ remedy = "Give the tier cores of its own, and some to spare."
 In [runs beside the last release](../runs/first-fixes-of-format-10.md#the-main-job), and then in [ten runs of each in turn](../runs/second-fixes-of-format-10.md), which rule out stolen time as the only cause.
 
 ## Cause
-Not traced. A packet costs at least a tenth more, and the tier has no time to spare. The profile that `make build` optimizes by was stale in those runs, and a function that has changed is built as if there were none.
+Not traced. A packet costs at least a tenth more, and the tier has no time to spare. The profile that `make build` optimizes by was stale in those runs, and a function that has changed is built as if there were none. It has been recorded again since.
 
 ## Tests
 `make evening`, on 32 idle cores.

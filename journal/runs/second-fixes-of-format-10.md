@@ -20,3 +20,7 @@ The host was taking much of the machine's time during all but the last pair. Cos
 
 Each build passed only the last run. But 89977c71 was worse in each of the other nine, as a rule with less stolen, and it cost more in nine of the ten: 11% more on the quiet host.
 So [evening-less-steady](../bugs/evening-less-steady.md) is a real regression, and stolen time does not explain it. These runs do not say how much of it is the stale profile, and how much the fixes.
+
+## The profile
+
+The profile was recorded again after the second fixes, on 16 idle cores, and all four training runs passed. The runs above were not repeated for this page, so the README's figures are still those of 2c715550.
