@@ -23,4 +23,12 @@ So [evening-less-steady](../bugs/evening-less-steady.md) is a real regression, a
 
 ## The profile
 
-The profile was recorded again after the second fixes, on 16 idle cores, and all four training runs passed. The runs above were not repeated for this page, so the README's figures are still those of 2c715550.
+The profile was recorded again after the second fixes, on 16 idle cores, and all four training runs passed. Then 2f946ca2 ran in turn with 2c715550, in the same way, on another such machine.
+
+| seed | 2c715550: stolen | cost | delay | settled | 2f946ca2: stolen | cost | delay | settled |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 9201 | 16 s | 480 + 258 | 72 ms | 3.5 s, 3.2 s | 9 s | 497 + 274 | 91 ms | 4.7 s, 4.7 s |
+| 9202 | 39 s | 488 + 262 | 102 ms | 3.1 s, 4.8 s | 16 s | 509 + 282 | 110 ms | 5.3 s, 6.2 s |
+| 9203 | 11 s | 474 + 254 | 123 ms | 4.2 s, 3.6 s | 9 s | 488 + 268 | 89 ms | 4.0 s, 3.9 s |
+
+Nothing was shed or lost, and every run of both failed the 50 ms. A packet now costs 4 to 5% more than in the release, so the stale profile seems to have been most of the regression. Scales still take longer as a rule.
