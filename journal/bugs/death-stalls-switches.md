@@ -40,5 +40,8 @@ An owed packet now waits for the successor's window like any other, so an overlo
 ## A fix that is not merged
 Commit 1855e7c2 mends this but for a wait of up to 91 ms, by single runs on six cores. It has not passed the simulator's seeds or the main job. It also has a switch that is behind shed all senders alike, which changes D39.
 
+## At 2f946ca2
+The first test's scenes ran once more, on eight cores. No switch stood still, but 98,246 of 36 million packets of flows that lived on were shed. On shared cores 7.7 million were, and the tier was back to normal 17 s after the death. That is not traced.
+
 ## Tests
 `no_turn_drops_more_than_a_small_part_of_it_and_the_successors_get_what_they_are_owed` in `crates/protocol/tests/rules/abandoned.rs` passes. What is left has no test, since it shows only as time at a million packets a second.
