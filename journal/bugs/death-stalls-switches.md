@@ -2,8 +2,8 @@
 status = "open"
 severity = "low"
 breaks = ["D41", "P119"]
-harm = "delay"
-summary = "When an instance dies, other flows through a very busy switch can wait for a tenth of a second."
+harm = "lost packets"
+summary = "When an instance of a very busy tier dies, other flows can wait for a tenth of a second, and many of their packets can be shed."
 when = "An instance dies while one switch sends it about a million packets a second."
 effect = "As the successors are named, other instances' packets wait up to about 90 ms."
 remedy = "Spread the traffic over more switches."
