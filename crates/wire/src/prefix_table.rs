@@ -9,15 +9,19 @@ use foldhash::HashMap;
 use ipnet::{IpNet, Ipv4Net};
 use prefix_trie::joint::JointPrefixMap;
 
+use crate::flat_map::FlatMap;
+
 /// After so many lengths have missed, the trie is asked instead.
 const MOST_LENGTHS: u32 = 8;
+/// The lines of so many lengths are worth prefetching.
+const PREFETCHED_LENGTHS: usize = 2;
 
 /// Many tables, each with a number of up to 31 bits, such as a VNI.
 #[derive(Clone, Debug)]
 pub struct PrefixTables<T> {
     /// For each table that is not empty, a bit for each length that one of its IPv4 prefixes has.
-    lengths: HashMap<u32, u64>,
-    ipv4: HashMap<u64, T>,
+    lengths: FlatMap<u64>,
+    ipv4: FlatMap<T>,
     tables: HashMap<u32, Box<Table<T>>>,
 }
 
@@ -30,7 +34,7 @@ struct Table<T> {
 
 impl<T> Default for PrefixTables<T> {
     fn default() -> Self {
-        Self { lengths: HashMap::default(), ipv4: HashMap::default(), tables: HashMap::default() }
+        Self { lengths: FlatMap::default(), ipv4: FlatMap::default(), tables: HashMap::default() }
     }
 }
 
@@ -42,7 +46,7 @@ impl<T: Copy> PrefixTables<T> {
 
     #[inline]
     pub fn has_table(&self, table: u32) -> bool {
-        self.lengths.contains_key(&table)
+        self.lengths.get(table.into()).is_some()
     }
 
     pub fn get(&self, table: u32, prefix: IpNet) -> Option<&T> {
@@ -57,20 +61,22 @@ impl<T: Copy> PrefixTables<T> {
             Some(value) => trie.insert(prefix.trunc(), value),
             None => trie.remove(&prefix),
         };
-        let lengths = self.lengths.entry(table).or_default();
+        let mut lengths = self.lengths.get(table.into()).copied().unwrap_or(0);
         if let IpNet::V4(prefix) = prefix {
             let length = prefix.prefix_len();
             let (key, count) = (key(table, prefix.addr(), length), &mut counts[usize::from(length)]);
             match value {
                 Some(value) => self.ipv4.insert(key, value),
-                None => self.ipv4.remove(&key),
-            };
+                None => self.ipv4.remove(key),
+            }
             *count = *count + u32::from(value.is_some()) - u32::from(old.is_some());
-            *lengths = *lengths & !(1 << length) | u64::from(*count > 0) << length;
+            lengths = lengths & !(1 << length) | u64::from(*count > 0) << length;
         }
         if trie.is_empty() {
             self.tables.remove(&table);
-            self.lengths.remove(&table);
+            self.lengths.remove(table.into());
+        } else {
+            self.lengths.insert(table.into(), lengths);
         }
     }
 
@@ -78,15 +84,32 @@ impl<T: Copy> PrefixTables<T> {
     #[inline(always)]
     pub fn longest(&self, table: u32, address: IpAddr) -> Option<(IpNet, &T)> {
         let IpAddr::V4(ipv4) = address else { return self.walk(table, address) };
-        let mut lengths = *self.lengths.get(&table)?;
+        let mut lengths = *self.lengths.get(table.into())?;
         for _ in 0..MOST_LENGTHS {
             let length = lengths.checked_ilog2()? as u8;
-            if let Some(value) = self.ipv4.get(&key(table, ipv4, length)) {
+            if let Some(value) = self.ipv4.get(key(table, ipv4, length)) {
                 return Some((Ipv4Net::new(ipv4, length).ok()?.trunc().into(), value));
             }
             lengths ^= 1 << length;
         }
         self.walk(table, address)
+    }
+
+    /// The address of the cache line that a lookup in this table reads first.
+    #[inline(always)]
+    pub fn line_of_table(&self, table: u32) -> usize {
+        self.lengths.line(table.into())
+    }
+
+    /// Those of the lines that it is likely to read next. This reads the first.
+    #[inline(always)]
+    pub fn lines_of(&self, table: u32, address: Ipv4Addr) -> impl Iterator<Item = usize> {
+        let mut lengths = self.lengths.get(table.into()).copied().unwrap_or(0);
+        (0..PREFETCHED_LENGTHS).map_while(move |_| {
+            let length = lengths.checked_ilog2()? as u8;
+            lengths ^= 1 << length;
+            Some(self.ipv4.line(key(table, address, length)))
+        })
     }
 
     #[inline(never)]

@@ -3,6 +3,9 @@
 //! A switch asks it whose a packet's source is, and a worker where a packet leaves. There is one table for each VNI. Routes
 //! that have the same next hops share a *next-hop group*, as in a router, so that 100,000 routes to a thousand hosts need
 //! only a thousand of whatever a worker keeps for a list of next hops.
+//!
+//! With thousands of tenants these tables are seldom in the cache. A lookup by network reads the tenant's line, then its VNI's,
+//! and then the route's. A batch of packets can prefetch each of the three in turn, by the methods that are named `line`.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
@@ -12,6 +15,7 @@ use foldhash::{HashMap, HashSet};
 use ipnet::IpNet;
 
 use crate::config::Route;
+use crate::flat_map::FlatMap;
 use crate::prefix_table::PrefixTables;
 use crate::tenant::{DEFAULT_NAME, Home, Named, Tenant, Tenants};
 use crate::trace::Hop;
@@ -43,6 +47,15 @@ struct Group {
 
 type InnerAddresses = ([u8; 6], Option<IpAddr>);
 
+/// What a packet may need to know of a named tenant. By way of `named` that would miss the cache twice more.
+#[derive(Clone, Debug)]
+struct TenantEntry {
+    vni: u32,
+    /// If it is folded.
+    home: Option<Home>,
+    named: Arc<Named>,
+}
+
 /// A prefix's mask and its network, and its route.
 type ShortcutEntry = (u32, u32, Target);
 
@@ -54,12 +67,12 @@ pub struct Routes {
     by_vni: PrefixTables<Target>,
     /// For each of `edge_vnis` that has just one IPv4 route, as most do: its mask, its network address, and where it leads.
     only: [Option<ShortcutEntry>; 3],
-    /// Each one's VNI is here too, which saves a packet a cache miss.
-    named: HashMap<TenantId, (u32, Arc<Named>)>,
+    /// By their networks' numbers.
+    named: FlatMap<TenantEntry>,
     /// The same tenants, by VNI.
     by_their_vni: BTreeSet<(u32, TenantId)>,
-    /// Of those that are folded. A switch asks for each packet, and by way of `named` that would miss the cache three times.
-    homes: HashMap<TenantId, Home>,
+    /// How many of them are folded.
+    folded: usize,
     /// The `peers` of each named tenant, by its number.
     peers: PrefixTables<()>,
     /// The VNI and the prefix of a named tenant's route, with each next hop that it is about to get.
@@ -87,8 +100,8 @@ impl Routes {
 
         // All removals come first, since a prefix may pass from one tenant to another.
         for named in replaced.iter().filter_map(|&[was, _]| was) {
-            self.named.remove(&named.id);
-            self.homes.remove(&named.id);
+            self.named.remove(Network::from(named.id).0.into());
+            self.folded -= usize::from(named.tenant.home.is_some());
             self.by_their_vni.remove(&(named.tenant.vni, named.id));
             named.tenant.peers.iter().for_each(|&prefix| self.peers.set(named.id.0, prefix, None));
             announced(named).for_each(|it| _ = self.announced.remove(&it));
@@ -110,8 +123,12 @@ impl Routes {
             }
         }
         for named in replaced.iter().filter_map(|&[_, is]| is) {
-            self.named.insert(named.id, (named.tenant.vni, Arc::clone(named)));
-            self.homes.extend(named.tenant.home.map(|home| (named.id, home)));
+            let Tenant { vni, home, .. } = named.tenant;
+            self.named.insert(
+                Network::from(named.id).0.into(),
+                TenantEntry { vni, home, named: Arc::clone(named) },
+            );
+            self.folded += usize::from(home.is_some());
             self.by_their_vni.insert((named.tenant.vni, named.id));
             self.announced.extend(announced(named));
             self.ipv6_macs.extend(ipv6_macs(named));
@@ -186,6 +203,24 @@ impl Routes {
         target.filter(|it| it.network == network)
     }
 
+    /// The address of the cache line that says which VNI and which home a named tenant has.
+    #[inline(always)]
+    pub fn line_of_tenant(&self, network: Network) -> usize {
+        self.named.line(network.0.into())
+    }
+
+    /// That of the line which [`Self::longest`] reads first.
+    #[inline(always)]
+    pub fn line_of_vni(&self, vni: u32) -> usize {
+        self.by_vni.line_of_table(vni)
+    }
+
+    /// Those of the lines that it is likely to read next. This reads the first.
+    #[inline(always)]
+    pub fn lines_of_route(&self, vni: u32, host: Ipv4Addr) -> impl Iterator<Item = usize> {
+        self.by_vni.lines_of(vni, host)
+    }
+
     /// The same route, as a trace shows it.
     pub fn hop(&self, network: Network, host: IpAddr) -> Option<Hop> {
         let vni = self.vni(network)?;
@@ -218,10 +253,12 @@ impl Routes {
     /// None for a tenant that is gone.
     #[inline(always)]
     pub fn vni(&self, network: Network) -> Option<u32> {
-        self.edge_vnis
-            .get(network.0 as usize)
-            .copied()
-            .or_else(|| Some(self.named.get(&network.tenant()?)?.0))
+        self.edge_vnis.get(network.0 as usize).copied().or_else(|| Some(self.entry(network)?.vni))
+    }
+
+    #[inline(always)]
+    fn entry(&self, network: Network) -> Option<&TenantEntry> {
+        network.named_tenant().and_then(|_| self.named.get(network.0.into()))
     }
 
     /// Whether any route is in this VNI.
@@ -238,13 +275,18 @@ impl Routes {
     /// None unless the network is a named tenant's, and that one is still there.
     #[inline]
     pub fn tenant(&self, network: Network) -> Option<&Arc<Named>> {
-        self.named.get(&network.named_tenant()?).map(|(_, named)| named)
+        self.entry(network).map(|it| &it.named)
     }
 
     /// None unless the network is a folded tenant's, and that one is still there.
     #[inline(always)]
     pub fn home(&self, network: Network) -> Option<Home> {
-        self.homes.get(&network.named_tenant()?).copied()
+        if self.has_folded_tenants() { self.entry(network)?.home } else { None }
+    }
+
+    #[inline(always)]
+    pub fn has_folded_tenants(&self) -> bool {
+        self.folded > 0
     }
 
     /// Whether any route is to an IPv6 prefix, or has its next hops pinged at an IPv6 address.
@@ -262,7 +304,13 @@ impl Routes {
     #[inline]
     pub fn admits(&self, target: &Target, peer: IpAddr) -> bool {
         let listed = || self.peers.longest(target.network.named_tenant()?.0, peer);
-        self.groups[target.group as usize].senders.binary_search(&peer).is_ok() || listed().is_some()
+        self.is_next_hop(target.group, peer) || listed().is_some()
+    }
+
+    /// Whether one of this group's next hops sends from that address. It may then send for all of the group's routes.
+    #[inline]
+    pub fn is_next_hop(&self, group: u32, peer: IpAddr) -> bool {
+        self.groups[group as usize].senders.binary_search(&peer).is_ok()
     }
 
     /// The same for one host, whose route is `target`. A next hop that this route is about to get counts too.
@@ -276,7 +324,7 @@ impl Routes {
     pub fn one_for_each_group(&self) -> impl Iterator<Item = (Target, Route)> {
         let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes, .. })| {
             let (&(network, prefix), &(mac, gateway)) = routes.first_key_value()?;
-            let (vni, _) = *self.named.get(&network.named_tenant()?)?;
+            let vni = self.entry(network)?.vni;
             let (via, bundled, health_check, mtu, _) = settings.clone();
             let route = Route { side: Side::Tenants, prefix, via, mac, bundled, gateway, health_check, mtu };
             Some((Target { network, vni, group, mac }, route))
