@@ -73,6 +73,9 @@ pub struct Tier {
     /// Named tenants, each with a /24 of the NAT's clients. Any clients beyond those are the default tenant's.
     #[serde(default)]
     pub tenants: u32,
+    /// Whether the instances keep the NAT log, for which each new NAT flow then waits.
+    #[serde(default)]
+    pub nat_log: bool,
     pub max_flows_per_instance: Option<u64>,
     pub move_buffer: Option<ByteSize>,
     #[serde(default = "default_udp_timeout", with = "humantime_serde")]

@@ -131,6 +131,24 @@ fn smoke_passes_when_some_of_its_clients_belong_to_named_tenants() {
 }
 
 #[test]
+fn smoke_passes_with_the_nat_log_and_leaves_no_spool_behind() {
+    let bench = Bench::new();
+    let (smoke, logged) = (Path::new(SCENARIOS).join("smoke.toml"), bench.files.path().join("logged.toml"));
+    fs::write(&logged, fs::read_to_string(smoke).unwrap().replace("[tier]", "[tier]\nnat_log = true"))
+        .unwrap();
+    let mut run = bench.command(logged.to_str().unwrap()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.contains("Opening")));
+    let folder = paths(bench.scratch.path()).next().unwrap().join("nat-log");
+    let spools = ferry_node::nat_log::spools_of(&folder).unwrap().display().to_string();
+    let has_spools = || paths("/dev/shm").any(|path| path.display().to_string().starts_with(&spools));
+    assert!(paths(&folder).next().is_some() && has_spools());
+    progress.for_each(drop);
+    assert!(run.wait().unwrap().success());
+    assert!(bench.left_behind().is_empty() && !has_spools());
+}
+
+#[test]
 fn a_tier_that_flips_slots_and_moves_no_flows_fails() {
     let report = Bench::new().run("smoke.toml", &["--forget-state"], 1);
     assert!(report["violations"]["wrongly_reset"].as_u64() > Some(1000), "{}", report["violations"]);

@@ -24,7 +24,9 @@ impl Tier {
             }
             Process::Instance(id) => {
                 let workers = ("workers", text(layout.shape.workers));
-                ("instance", id.0, vec![("listen", text(layout.worker(id, 0))), workers])
+                let mut flags = vec![("listen", text(layout.worker(id, 0))), workers];
+                flags.extend(self.options.nat_log.as_ref().map(|dir| ("nat-log", dir.into())));
+                ("instance", id.0, flags)
             }
         };
         flags.extend([("id", text(id)), ("keys", self.folder.keys().into())]);

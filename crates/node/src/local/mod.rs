@@ -60,6 +60,8 @@ pub struct Options {
     pub cores: Option<Cores>,
     /// The name of a scheduler for them, in place of that.
     pub scheduler: Option<String>,
+    /// The folder of the instances' NAT log.
+    pub nat_log: Option<PathBuf>,
     /// For a caller whose router leaves a switch much sooner than `timing.router_hold_time`.
     pub drain_timeout: Option<Duration>,
     /// The switches and instances that use UDP even with their neighbours.
@@ -85,6 +87,7 @@ impl Options {
             node_flags: Vec::new(),
             cores: None,
             scheduler: None,
+            nat_log: None,
             drain_timeout: None,
             keep_to_udp: |_| false,
             log_relays: false,

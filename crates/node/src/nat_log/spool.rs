@@ -56,6 +56,11 @@ pub fn prefix(dir: &Path) -> io::Result<String> {
     Ok(format!("ferry-nat-log-{:016x}-", xxh3_64(dir.as_os_str().as_encoded_bytes())))
 }
 
+/// The same with their folder.
+pub fn spools_of(dir: &Path) -> io::Result<PathBuf> {
+    Ok(Path::new(FOLDER).join(prefix(dir)?))
+}
+
 fn create(path: &Path) -> io::Result<File> {
     OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)
 }

@@ -76,7 +76,8 @@ impl Share<'_> {
     fn run(&self, disks: &Path) -> Result<()> {
         let Self { scenario, hosts, host, options, .. } = *self;
         let endpoints = Endpoints::bind_among(scenario, hosts.shards(), Some(host))?;
-        let (scratch, config) = (Scratch::new()?, rig::config(scenario, Some(hosts), endpoints.routes()));
+        let (scratch, config) =
+            (Scratch::new(scenario.tier.nat_log)?, rig::config(scenario, Some(hosts), endpoints.routes()));
         let share = Some(hosts.share(Some(disks.into())));
         let local = rig::local_options(scenario, options, &scratch, &config, hosts.hub(), share);
         let tier = Tier::lay_out(local::Options { host: Some(host), ..local })?;
