@@ -1,12 +1,5 @@
 +++
-status = "open"
-severity = "low"
-breaks = []
-harm = "delay"
-summary = "The scenario `autoscaler` can fail `make test`, if a shrink is under way at the moment when it kills an instance."
-when = "The tier grows to five instances and not four, so that it shrinks again at about 6 s, when the hot slot's owner is killed."
-effect = "The runner says that the shrink left the load uneven. No packet was harmed in the one run that showed it."
-remedy = "None is needed."
+status = "mended"
 mechanism = "Sizing and the planner"
 +++
 
@@ -14,14 +7,23 @@ mechanism = "Sizing and the planner"
 
 ## How it showed
 `a_tier_that_sizes_itself_keeps_every_promise` failed in a run of `make test` at 2f946ca2. The shrink began at 5.970 s and ended at 6.069 s, and instance 0 was killed at 6.001 s. The busiest had "at least 1.28 times the mean".
-In nine runs each of the release builds of that commit and of 2c715550, the tier never grew to five. Two and one of those failed the 50 ms instead, with six tiers running at once.
+
+It repeats if the scenario starts with five instances, and has one step: `{ when = "logged_not_on_all_switches", after = "2s", do = "kill", target = "busiest_instance" }`.
+At 21,000 and 16,000 packets a second, the judge found 1.30 and 1.32 times the mean.
 
 ## Cause
-By reading, `packets_by_slot` in `crates/lab/src/judge/operations.rs` takes each slot's load from the packets that were delivered. The dead owner delivered none, so the slot that had a worker to itself no longer looks hot.
-That has not been confirmed, and nor has why the tier grew to five.
+The fault was the judge's. The hot slot had a worker to itself, so the other three each held a third of the flows, and only an even load could make up for that. The judge measured the load from the start of the shrink until the
+next step after its end. A kill during the shrink is not such a step, so nearly all of that time came after the death. For two seconds the hot slot delivered nothing. Then its heavy flow was reset, and opened again in another slot.
 
-## A fix to try
-Take a slot's load from the packets that were offered.
+The shrink had ended two seconds before the tier could know of the death. In the repeats, the autoscaler went on to replace the dead instance, and gave the new hot slot a worker to itself.
+
+Why the tier had grown to five instances in the first run was not traced. Five is within the scenario's `max`.
+
+## Fix
+If an operation ends while one of its serving instances is dead and not yet fenced, its load is measured from the step before until that death. The bound is still 1.25 times the mean, and a load that was uneven before the death now fails,
+whatever it is afterwards. Every other operation is judged as before.
+
+Our first idea was to count the packets that were offered. That would still count the heavy flow's new slot, so the verdict would depend on how soon the next step comes.
 
 ## Tests
-None. It depends on the timing of real processes.
+`an_operation_that_ends_before_a_death_is_noticed_is_judged_by_the_load_before_that` in `crates/lab/src/judge/tests.rs`.

@@ -6,6 +6,7 @@ use ferry_node::local::Process;
 use ferry_wire::api::{Goal, OperationId};
 use ferry_wire::{InstanceId, SlotId, SwitchId, Time};
 
+use super::outages::Death;
 use super::parties::parties;
 use super::{Case, ratio, seconds};
 use crate::check::Span;
@@ -219,7 +220,7 @@ struct Balance {
 
 impl Balance {
     fn after(case: &Case, request: &Request, ending: &Ending) -> Self {
-        let packets = packets_by_slot(case, request.span);
+        let packets = packets_by_slot(case, time_of_load(case, request.span, ending));
         let slots = ending.serving.values().map(|slots| slots.iter().map(|slot| packets[slot.index()]));
         let loads: Vec<(u64, u64)> =
             slots.map(|loads| (loads.clone().sum(), loads.max().unwrap_or(0))).collect();
@@ -243,10 +244,30 @@ impl Balance {
     }
 }
 
-/// Each slot's load as seen from outside: during the operation, and from then until the next step.
-fn packets_by_slot(case: &Case, operation: Span) -> Vec<u64> {
-    let next_step = case.recording.steps.fired.iter().map(|&(_, at)| at).find(|&at| at > operation.last);
-    let window = Span::between(operation.first, next_step.unwrap_or(Time::NEVER));
+/// When the load is measured that an operation had to even out: during it, and from then until the next step.
+///
+/// A death ends its owner's flows, and their successors fall in other slots. An operation that ends before the tier can
+/// know of the death has only the earlier load to go by. So then it is measured from the step before both until the death.
+fn time_of_load(case: &Case, operation: Span, ending: &Ending) -> Span {
+    let steps = || case.recording.steps.fired.iter().map(|&(_, at)| at);
+    let is_unnoticed = |death: &&Death| {
+        death.at <= ending.at
+            && ending.serving.contains_key(&death.owner.worker.instance())
+            && case.timeline.history.fenced.get(&death.owner).is_none_or(|&fenced| ending.at < fenced)
+    };
+    match case.deaths.iter().filter(is_unnoticed).map(|death| death.at).min() {
+        Some(death) => {
+            let step_before = steps().filter(|&at| at < death.min(operation.first)).max();
+            Span::between(step_before.unwrap_or(case.recording.measured.first), death)
+        }
+        None => {
+            Span::between(operation.first, steps().find(|&at| at > operation.last).unwrap_or(Time::NEVER))
+        }
+    }
+}
+
+/// Each slot's load as seen from outside.
+fn packets_by_slot(case: &Case, window: Span) -> Vec<u64> {
     let mut packets = vec![0; case.recording.config.slots as usize];
     for sample in &case.recording.traffic.delays.samples {
         if window.includes(sample.scheduled.middle()) {

@@ -542,6 +542,27 @@ fn an_operation_is_not_complete_for_saying_so() {
 }
 
 #[test]
+fn an_operation_that_ends_before_a_death_is_noticed_is_judged_by_the_load_before_that() {
+    // A has too many flows, so only an even load makes up for that. B's slots are busy either before the step or after the scale.
+    let is_uneven = |is_busy_before: bool, killed_at: u64| {
+        let mut stage = Stage::rescale();
+        stage.recording.steps.requests[0].flows_by_slot[1] *= 3;
+        [4, 5].into_iter().for_each(|slot| stage.prompt_packets(slot, 5000));
+        for sample in stage.recording.traffic.delays.samples.iter_mut().filter(|_| is_busy_before) {
+            sample.scheduled = Span::between(ms(0), ms(999));
+        }
+        (0..6).for_each(|slot| stage.slow_packet(slot, if is_busy_before { 2000 } else { 500 }, 1));
+        stage.harm(KILL_A, killed_at, None);
+        stage.log(3000, [Record::Fenced { owner: A }]);
+        stage.judge().reasons.iter().any(|reason| reason.contains("times the mean"))
+    };
+    // It dies before the scale, during it, and after it.
+    let verdicts =
+        [990, 1045, 1055].map(|killed_at| [true, false].map(|before| is_uneven(before, killed_at)));
+    assert_eq!(verdicts, [[true, false], [true, false], [false, true]]);
+}
+
+#[test]
 fn the_autoscalers_operations_are_judged_like_others_but_may_give_way_to_an_operator() {
     let began = |goal| Record::Began { goal, instances: 3, key: None };
     let own = || Goal::Autoscale { instances: 3, why: "it is busy".into() };
