@@ -544,7 +544,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [second-protocol-unannounced](bugs/second-protocol-unannounced.md): a backend took a second protocol before the switches steered it
 - [short-operation](bugs/short-operation.md): a drain, a fill or a roll ends well with too few instances serving
 - [short-sample](bugs/short-sample.md): whether a shrink would overload the tier is judged on a tenth of a second
-- [shrink-meets-death](bugs/shrink-meets-death.md) (**open**): the runner calls a shrink uneven when the hot slot's owner dies during it
+- [shrink-meets-death](bugs/shrink-meets-death.md): the runner calls a shrink uneven when the hot slot's owner dies during it
 - [stale-leave](bugs/stale-leave.md): a leader lets a worker go on an old word, and moved packets wait half a second
 - [stalled-scale-uneven](bugs/stalled-scale-uneven.md): a scale can be called complete though a long stall has left it uneven
 - [unchecked-fill](bugs/unchecked-fill.md): a restarted instance is filled before it has reported that a next hop ignores it
