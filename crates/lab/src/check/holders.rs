@@ -48,7 +48,7 @@ impl Holders {
 
     #[inline]
     pub fn prefetch(&self, end: SocketAddrV4) {
-        ferry_flows::prefetch::item(&self.buckets, self.position(end));
+        ferry_flows::prefetch::distant(&self.buckets, self.position(end));
     }
 
     #[inline]

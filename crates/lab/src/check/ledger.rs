@@ -199,7 +199,7 @@ impl Ledger {
 
     #[inline]
     pub fn prefetch(&self, serial: u32) {
-        ferry_flows::prefetch::lines(self.guess(serial), 1);
+        ferry_flows::prefetch::distant(std::slice::from_ref(self.guess(serial)), 0);
     }
 
     /// The entry of this serial if there is one, and otherwise any. Good only for deciding what to fetch.

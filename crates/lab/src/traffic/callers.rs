@@ -71,7 +71,7 @@ impl Callers {
         if self.ahead.is_empty() {
             let calls = std::array::from_fn::<_, DRAWN_AHEAD, _>(|_| self.call(false, rng));
             for call in &calls {
-                prefetch::item(&self.clients[call.service as usize].last_port, call.client as usize);
+                prefetch::distant(&self.clients[call.service as usize].last_port, call.client as usize);
             }
             self.ahead = calls.map(|call| self.dial(call, layout)).into();
             self.ahead.iter().for_each(|(tuple, _)| coming(tuple.client));

@@ -84,12 +84,12 @@ impl Seats {
 
     #[inline]
     pub fn prefetch(&self, seat: u32) {
-        ferry_flows::prefetch::item(&self.flows, seat as usize);
+        ferry_flows::prefetch::distant(&self.flows, seat as usize);
     }
 
     #[inline]
     pub fn prefetch_seat_of(&self, flow: FlowId) {
-        ferry_flows::prefetch::item(&self.seats, flow.0 as usize);
+        ferry_flows::prefetch::distant(&self.seats, flow.0 as usize);
     }
 
     #[inline]
