@@ -43,7 +43,7 @@ fn is_failure_of_the_disk(error: &io::Error) -> bool {
 
 /// A directory that this process alone writes to.
 pub(crate) struct StateDir {
-    path: PathBuf,
+    pub path: PathBuf,
     /// It holds the lock.
     handle: File,
 }
@@ -75,7 +75,7 @@ impl StateDir {
         }
     }
 
-    fn open(path: &Path) -> Result<Self> {
+    pub fn open(path: &Path) -> Result<Self> {
         // The table has the key by which flows are hashed to slots.
         fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
         let handle = File::open(path)?;
@@ -130,7 +130,7 @@ impl StateDir {
         }
     }
 
-    fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+    pub fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let (path, next) = (self.path.join(name), self.path.join(name).with_extension("new"));
         let mut file = File::create(&next)?;
         file.write_all(bytes)?;
@@ -216,19 +216,25 @@ fn insist(dir: &StateDir, save: &Save) {
     info!(path = %dir.path.display(), "the state can be written again");
 }
 
-fn frame(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn frame(value: &impl Serialize) -> Vec<u8> {
     let body = ferry_wire::encode(value);
     [&xxh3_64(&body).to_le_bytes()[..], &(body.len() as u64).to_le_bytes(), &body].concat()
 }
 
 /// What follows the value is left from a longer one.
-fn unframe<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+fn unframe<T: DeserializeOwned>(mut bytes: &[u8]) -> Result<T> {
+    take_frame(&mut bytes)
+}
+
+/// Reads the first value, and leaves what follows it.
+pub(crate) fn take_frame<T: DeserializeOwned>(bytes: &mut &[u8]) -> Result<T> {
     let (checksum, rest) = bytes.split_first_chunk().context("it is cut short")?;
     let (length, rest) = rest.split_first_chunk().context("it is cut short")?;
     let body = rest.get(..u64::from_le_bytes(*length) as usize).context("it is cut short")?;
     if xxh3_64(body) != u64::from_le_bytes(*checksum) {
         bail!("its checksum is wrong");
     }
+    *bytes = &rest[body.len()..];
     Ok(ferry_wire::decode(body)?)
 }
 

@@ -36,6 +36,7 @@ def move_to_own_etcd(t: Tier) -> None:
     nodes = [name for name in t.pids if name not in LOGS]
     t.kill(*t.pids)
     t.env |= {"FERRY_LOG_CA": "ca.crt", "FERRY_LOG_CERT": "etcd.crt", "FERRY_LOG_KEY": "etcd.key"}
+    t.env["XDG_STATE_HOME"] = str(t.dir / "state")
     for name in COORDINATORS:
         t.set_flag(name, "--log", ",".join(f"{t.host}:{2379 + 10 * n}" for n in MEMBERS))
     start_members(t, *MEMBERS)
@@ -60,9 +61,12 @@ def large_backup() -> None:
         expect(code == 0, f"the backup exits with 0, and the restore with {code}: {said}")
 
 
-@case("own-etcd:old-disk", "D76", 50, "old-disk-not-repaired", fails="`ferry status` exits with")
-def old_disk() -> None:
-    """A move is on two members. One of them is lost, and the other returns on an older disk, while the coordinators restart."""
+@case("own-etcd:old-disk", "D76", 50, loses_copies=False)
+@case("own-etcd:old-disk-no-copy", "D76", 50, "old-disk-not-repaired", fails="`ferry status` exits with", loses_copies=True)
+def old_disk(loses_copies: bool) -> None:
+    """A move is on two members. One of them is lost, and the other returns on an older disk, while the coordinators restart.
+
+    They may all have lost their own copies of the log too."""
     with Tier() as t:
         move_to_own_etcd(t)
         t.kill("e1", "e2")
@@ -72,6 +76,8 @@ def old_disk() -> None:
         t.ferry("scale 3")  # with a member down it ends as unconfirmed
         require(eventually(lambda: len(t.serving()) == 3), "no slot has moved")
         t.kill("e0", "e1", *COORDINATORS)
+        if loses_copies:
+            shutil.rmtree(t.dir / "state")
         shutil.rmtree(t.dir / "e1")
         (t.dir / "old").rename(t.dir / "e1")
         start_members(t, 1, 2)

@@ -73,6 +73,7 @@ impl Cluster {
         command.args(line.split_whitespace()).current_dir(&self.dir);
         command.envs([("FERRY_LOG_CA", "theirs.pem"), ("FERRY_LOG_SERVER_NAME", NAME)]);
         command.envs([("FERRY_LOG_CERT", "client.pem"), ("FERRY_LOG_KEY", "client.key")]);
+        command.env("XDG_STATE_HOME", self.file("state"));
         ferry_node::sys::die_with_parent(&mut command);
         command
     }
@@ -349,8 +350,14 @@ impl Trio {
             .await;
     }
 
+    /// It remembers nothing.
     fn restart_coordinator(&mut self) {
         self.coordinator.take().into_iter().for_each(end);
+        _ = fs::remove_dir_all(self.cluster.file("state"));
+        self.start_coordinator();
+    }
+
+    fn start_coordinator(&mut self) {
         let host = self.cluster.host;
         let line = format!("coordinator --id 0 --coordinators {host}:7000 --log {host}:12400 --keys east");
         self.cluster.spawn(FERRY, &line);
@@ -395,6 +402,17 @@ fn end(mut child: Child) {
 async fn a_coordinator_puts_back_a_change_that_etcd_has_lost() {
     let mut trio = Trio::found().await;
     trio.change_with_a_member_down().await;
+    trio.run(&[(0, "old"), (1, "b")]).await;
+    assert!(trio.ask("config").await.contains("mtu = 1444"));
+}
+
+#[tokio::test]
+async fn so_does_one_that_has_restarted_since() {
+    let mut trio = Trio::found().await;
+    trio.change_with_a_member_down().await;
+    trio.stop();
+    trio.coordinator.take().into_iter().for_each(end);
+    trio.start_coordinator();
     trio.run(&[(0, "old"), (1, "b")]).await;
     assert!(trio.ask("config").await.contains("mtu = 1444"));
 }

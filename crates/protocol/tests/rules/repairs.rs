@@ -167,3 +167,26 @@ fn a_leader_whose_heartbeat_goes_on_keeps_its_office_and_its_requests() {
         assert_eq!(bench.coordinators[0].overview(bench.tier.now).is_ok(), has_heartbeat);
     }
 }
+
+/// Meanwhile the log has stayed as it was put back, or has gone another way.
+#[test]
+fn a_coordinator_that_has_restarted_puts_back_what_its_copy_has_unless_the_log_has_gone_another_way() {
+    for has_gone_on in [false, true] {
+        let mut bench = Bench::new();
+        let (old_disk, mut copy) = (bench.store.clone(), bench.coordinators[0].take_for_copy().unwrap());
+        (1401..1405).for_each(|mtu| bench.set_mtu(0, mtu));
+        let addition = bench.coordinators[0].take_for_copy().unwrap();
+        (copy.head, copy.batches) = (addition.head, addition.batches);
+
+        bench.store = old_disk;
+        if has_gone_on {
+            bench.run(&[1], 2000);
+            bench.set_mtu(1, 1450);
+        }
+        bench.coordinators[2].load_copy(copy);
+        bench.run(&[2], 2000);
+        bench.run(&[1], 200);
+        let mtus = [1, 2].map(|id| bench.coordinators[id].cluster().unwrap().config().mtu);
+        assert_eq!(mtus, [if has_gone_on { 1450 } else { 1404 }; 2]);
+    }
+}
