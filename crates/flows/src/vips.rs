@@ -46,7 +46,7 @@ pub struct Service {
     /// The backends that take new connections.
     pub candidates: Vec<Candidate>,
     /// Those that would, but for their health checks.
-    down: Vec<SocketAddr>,
+    down: Vec<Candidate>,
     pub affinity: Affinity,
     pub max_flows: Option<u64>,
 }
@@ -77,7 +77,7 @@ impl Vips {
         let query_ports = query_ports(config);
         let udp_networks = udp_networks(&services);
         Self {
-            ipv4_candidates: ipv4_candidates(&services),
+            ipv4_candidates: services.values().flat_map(|it| it.ipv4_keys(&it.candidates)).collect(),
             services,
             addresses,
             backends: backends.into(),
@@ -99,17 +99,20 @@ impl Vips {
         self.udp_vips.get(&backend) == Some(&Some(vip))
     }
 
-    /// Keeps new connections from the backends that are down. If all of a VIP's are, the checks leave no better choice,
-    /// and all are used.
-    pub fn avoid(&mut self, is_down: impl Fn(BackendId) -> bool) {
-        for Service { id, candidates, down, .. } in self.services.values_mut() {
-            let is_down = |it: &Candidate| is_down(BackendId { vip: *id, address: it.address });
-            if !candidates.iter().all(is_down) {
-                down.extend(candidates.extract_if(.., |it| is_down(it)).map(|it| it.address));
+    /// Keeps new connections from the backends of this VIP that are down, and from no others. If all are, the checks leave no
+    /// better choice, and all are used.
+    pub fn avoid(&mut self, vip: VipId, is_down: impl Fn(BackendId) -> bool) {
+        let is_down = |it: &Candidate| is_down(BackendId { vip, address: it.address });
+        for &protocol in vip.protocol.each() {
+            let service = self.services.get_mut(&service_key(vip.address, Kind::new(protocol, Way::ToVip)));
+            let Some(service) = service.filter(|it| it.id == vip) else { continue };
+            self.ipv4_candidates.extend(service.ipv4_keys(&service.down));
+            service.candidates.append(&mut service.down);
+            service.candidates.sort_by_key(|it| it.number);
+            if !service.candidates.iter().all(is_down) {
+                service.down.extend(service.candidates.extract_if(.., |it| is_down(it)));
             }
-        }
-        if self.services.values().any(|service| !service.down.is_empty()) {
-            self.ipv4_candidates = ipv4_candidates(&self.services);
+            service.ipv4_keys(&service.down).for_each(|key| _ = self.ipv4_candidates.remove(&key));
         }
     }
 
@@ -155,7 +158,7 @@ impl Vips {
     /// Whether only its health checks keep new connections from this flow's backend.
     pub fn is_down(&self, flow: &Flow, aliases: &Aliases) -> bool {
         let backend = aliases.real(flow.mapping());
-        self.of(flow, aliases).is_some_and(|service| service.down.contains(&backend))
+        self.of(flow, aliases).is_some_and(|service| service.down.iter().any(|it| it.address == backend))
     }
 
     #[inline(always)]
@@ -200,18 +203,17 @@ fn udp_networks(services: &HashMap<(u128, u32), Service>) -> HashMap<IpAddr, Opt
     networks
 }
 
-fn ipv4_candidates(services: &HashMap<(u128, u32), Service>) -> HashSet<(u128, Network)> {
-    let all = services.values().flat_map(|service| service.candidates.iter().map(move |it| (service, it)));
-    let ipv4 = all.filter_map(|(service, candidate)| match (service.id.address, candidate.address) {
-        (SocketAddr::V4(vip), SocketAddr::V4(backend)) => {
-            Some((candidate_key(vip, service.kind, backend), service.network))
-        }
-        _ => None,
-    });
-    ipv4.collect()
-}
-
 impl Service {
+    /// What stands for these of its backends in [`Vips::ipv4_candidates`].
+    fn ipv4_keys(&self, backends: &[Candidate]) -> impl Iterator<Item = (u128, Network)> {
+        backends.iter().filter_map(|candidate| match (self.id.address, candidate.address) {
+            (SocketAddr::V4(vip), SocketAddr::V4(backend)) => {
+                Some((candidate_key(vip, self.kind, backend), self.network))
+            }
+            _ => None,
+        })
+    }
+
     fn new(
         vip: &Vip,
         kind: Kind,

@@ -24,7 +24,7 @@ def edits() -> None:
         expect(grown < 30, f"30 edits of one weight have grown a member's memory by {grown:.0f} MB")
 
 
-@case("largest:verdict", "", 30, "verdict-holds-packets", ALONE, fails="as a backend goes down")
+@case("largest:verdict", "", 30, "verdict-holds-packets", ALONE)
 def verdict() -> None:
     """Among 4,096 VIPs of eight backends, the one backend that is checked goes down."""
     checked = '[[vips]]\naddress = "198.51.100.1:80"\nhealth_check = true\n'

@@ -53,6 +53,23 @@ fn a_backend_that_is_down_keeps_its_flows_and_gets_no_new_ones_while_another_is_
 }
 
 #[test]
+fn verdicts_that_come_one_by_one_give_the_same_choices_as_a_new_policy() {
+    let mut config = config(16);
+    config.vips[0].backends = (1..4).map(|host| backend(host, host.into())).collect();
+    config.vips[0].health_check = true;
+    let (mut patched, vips) = (Tier::new(&config), [config.vips[0].id()].into());
+    for (round, down) in (0..).zip([&[1][..], &[1, 3], &[1, 2, 3], &[2, 3], &[2], &[]]) {
+        let down = down.iter().map(|&host| config.vips[0].id_of(&backend(host, 1))).collect();
+        let mut new = Tier::new(&config);
+        new.cx.policy.avoid(&down);
+        patched.cx.policy.follow_verdicts(&vips, &down);
+        for packet in (100 * round..100 * round + 100).map(|n| udp(nth(CLIENT, n), VIP)) {
+            assert_eq!(patched.balances(&packet), new.balances(&packet));
+        }
+    }
+}
+
+#[test]
 fn shares_follow_weights_and_a_removal_moves_only_its_own_share() {
     let choices = |backends: &[Backend]| -> Vec<_> {
         let mut tier = tier_with(backends);

@@ -35,6 +35,7 @@ impl Handler<'_> {
             state.egress.configure(config, state.timing.payload_bytes);
             self.follow_hand_overs();
         }
+        self.state.cx.policy.follow_verdicts(&changed.checked_vips, &self.membership.table().unhealthy);
         if changed.members || self.state.cx.policy.lacks_failovers_of(self.membership.table()) {
             self.state.cx.policy.follow_failovers(self.membership.table());
         }
