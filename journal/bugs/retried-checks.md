@@ -16,7 +16,7 @@ A repeat reports only a pass, or its thirtieth timeout. So each round gives at m
 A check is repeated for as long as the configuration has that very check.
 
 ## Cost
-Repeats that pass still count one by one, so a backend that is down can come back [after one interval of answers](flap-backend.md), and not two.
+Repeats that passed still counted one by one, which was [mended later](flap-backend.md).
 A silent backend goes on being sent repeats for up to 30 intervals after a loss has ended. While packets are lost, a backend that resets is found only by first attempts, and so later in proportion to the loss.
 
 ## Tests

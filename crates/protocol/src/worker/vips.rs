@@ -60,11 +60,11 @@ impl Handler<'_> {
             // If the route has just gone, the next check says so.
             egress.send(network, slot, &packet).ok();
         }
-        if now >= vips.results_at && !(vips.results.is_empty() && vips.answered_after_move.is_empty()) {
-            let answered = std::mem::take(&mut vips.answered_after_move).into_iter();
-            vips.results.extend(answered.map(|backend| (backend, CheckResult::AnsweredAfterMove)));
+        if now >= vips.results_at
+            && let Some(results) = vips.take_results(self.membership.table())
+        {
             vips.results_at = now + self.membership.table().config.timing.health_interval / 4;
-            self.membership.tell_leader(News::Vips(VipNews::Checked(std::mem::take(&mut vips.results))));
+            self.membership.tell_leader(News::Vips(VipNews::Checked(results)));
         }
         let names_tenants = self.membership.table().format >= FORMAT_10;
         if !cx.streaming_ports.is_empty() && now >= *vips.streams_at.get_or_insert(now + STREAMS_EVERY) {
@@ -155,11 +155,14 @@ impl Handler<'_> {
         let Some(Check { order, attempts, began_at, slot, placement, mut connection }) = unfinished else {
             return;
         };
+        let table = self.membership.table();
+        // Only a backend in service gets the benefit of the doubt. With its timeouts left out, one that is down would come back
+        // on two passes that are any time apart.
+        let is_up = !table.unhealthy.contains(&order.backend);
         // Its answer may be waiting behind other packets, which is no fault of the backend's.
-        if vips.backlog_seen_at >= began_at {
+        if is_up && vips.backlog_seen_at >= began_at {
             return;
         }
-        let table = self.membership.table();
         let result = if slots.get(slot).is_some() && table.slots[slot.index()] == placement {
             vips.outgoing.extend(connection.end(CheckResult::TimedOut).map(|reset| (ends.0, slot, reset)));
             CheckResult::TimedOut
@@ -171,9 +174,9 @@ impl Handler<'_> {
         // The backlog of an outage leaves at once, and the check may have queued behind that beyond the tier.
         let may_be_late = began_at < vips.backlog_clears_at;
         // Each round's check may be waiting to be made again, so if those could fail, one bad moment would count for them all.
-        if attempts == MOST_ATTEMPTS || attempts == 1 && !may_be_lost && !may_be_late {
+        if attempts == MOST_ATTEMPTS || attempts == 1 && !(is_up && (may_be_lost || may_be_late)) {
             vips.results.push((order.backend, result));
-        } else if vips.is_still_ordered(&order, table) {
+        } else if is_up && vips.is_still_ordered(&order, table) {
             vips.repeat(order, attempts);
         }
     }

@@ -1,10 +1,15 @@
 //! A backend's health is judged by the backend alone.
 
+use std::net::SocketAddr;
+
 use ferry_protocol::{Machine, Switch, Work, Worker};
 use ferry_wire::config::{CheckResult, VipNews};
 use ferry_wire::datagram::{Demand, Header, Strain};
 use ferry_wire::log::Record;
 use ferry_wire::message::{Message, News, Order, Report};
+use ferry_wire::packet::build::{IpPacket, Transport};
+use ferry_wire::packet::tcp::{self, Flags};
+use ferry_wire::packet::{Protocol, ip};
 use ferry_wire::{NodeId, VERSION, edge};
 
 use crate::tier::*;
@@ -30,7 +35,7 @@ fn a_backend_stays_down_when_its_vip_gets_other_protocols() {
     }
 }
 
-/// A silent backend is checked. Times are in steps of 10 ms.
+/// A backend is checked. Times are in steps of 10 ms.
 #[derive(Default)]
 struct Scene {
     /// For how long the worker has been cut off when the first check begins.
@@ -41,13 +46,32 @@ struct Scene {
     later_rounds: u32,
     /// Whether the configuration changes in each second.
     is_edited: bool,
+    /// Half a second before this round, the leader logs that it is down.
+    is_down_from_round: Option<u32>,
+    /// The backend is silent, but for 0.7 s around the start of this round. It then accepts the last round's checks too.
+    answers_in_round: Option<u32>,
     lasts_s: u32,
 }
 
+/// The backend's answer, if this datagram for its next hop has a SYN.
+fn accept(datagram: &[u8]) -> Option<Vec<u8>> {
+    let (ip, segment) = ip::split(edge::vxlan_packet(datagram)?).ok()?;
+    let (header, ..) = tcp::split(segment).ok().filter(|_| ip.protocol() == Some(Protocol::Tcp))?;
+    let transport = Transport::Tcp {
+        flags: Flags::SYN | Flags::ACK,
+        sequence: 7,
+        acknowledgement: header.sequence.get().wrapping_add(1),
+        window: 1000,
+        window_scale: None,
+    };
+    let source = SocketAddr::new(ip.destination(), header.destination_port.get());
+    let destination = SocketAddr::new(ip.source(), header.source_port.get());
+    header.flags.any(Flags::SYN).then(|| IpPacket { source, destination, transport, payload: &[] }.to_vec())
+}
+
 /// Each result, with the seconds from the first check.
-fn results_of(
-    Scene { cut_for: steps, sheds_for_s, later_rounds, is_edited, lasts_s }: Scene,
-) -> Vec<(CheckResult, u32)> {
+fn results_of(scene: Scene) -> Vec<(CheckResult, u32)> {
+    let Scene { cut_for: steps, sheds_for_s, later_rounds, is_edited, lasts_s, .. } = scene;
     let file = format!("{VIP}\n{}", ROUTE.replace("outside", "backends"));
     let mut tier = Tier::new(&file);
     let (mut switch, mut worker) =
@@ -56,12 +80,25 @@ fn results_of(
     tier.order(&mut worker, tier.table());
     let [of_switch, of_worker] = [NodeId::Switch(SWITCHES[0]), NodeId::Worker(A)].map(|it| tier.life(it));
     let (cut, mut results) = (300 - steps..300, Vec::new());
+    let mut answers = Vec::new();
     for step in 0..300 + 100 * lasts_s {
         tier.now = tier.now + ms(10);
         if step == cut.start {
             let mut datagram = Vec::new();
             edge::write_vxlan(&mut datagram, 1, [2; 6], &packet());
             switch.handle_edge(tier.now, tier.now, address(4789), &datagram);
+        }
+        if scene.is_down_from_round.is_some_and(|it| step == 250 + 100 * it) {
+            let verdicts = tier.cluster.config().checks().map(|(backend, _)| (backend, false)).collect();
+            tier.log(Record::Health { verdicts });
+            tier.order(&mut worker, tier.table());
+        }
+        if scene.answers_in_round.is_some_and(|it| (260 + 100 * it..330 + 100 * it).contains(&step)) {
+            for packet in answers.drain(..) {
+                let (vni, mut datagram) = (tier.cluster.config().edge.backends_vni, Vec::new());
+                edge::write_vxlan(&mut datagram, vni, [2; 6], Vec::as_slice(&packet));
+                switch.handle_edge(tier.now, tier.now, address(4789), &datagram);
+            }
         }
         let out = tier.poll(&mut switch);
         for (_, payload) in out.datagrams.iter().filter(|(to, _)| to.0 == of_worker && !cut.contains(&step)) {
@@ -107,6 +144,9 @@ fn results_of(
         for (_, payload) in out.datagrams.iter().filter(|(to, _)| to.0 == of_switch) {
             switch.handle_datagram(tier.now, of_worker, payload);
         }
+        if scene.answers_in_round.is_some_and(|it| step >= 190 + 100 * it) {
+            answers.extend(out.egress.iter().filter_map(|(_, datagram)| accept(datagram)));
+        }
         for (.., message) in out.messages {
             if let Message::Report(_, Report::Member(_, News::Vips(VipNews::Checked(more)))) = message {
                 results.extend(more.into_iter().map(|(_, result)| (result, (step - 299) / 100)));
@@ -141,4 +181,27 @@ fn a_check_whose_answer_may_have_been_shed_is_made_again_but_not_for_ever() {
 fn the_checks_that_were_made_again_do_not_fail_together_when_the_shedding_ends() {
     let results = results_of(Scene { sheds_for_s: 5, later_rounds: 8, lasts_s: 10, ..Scene::default() });
     assert_eq!(results, [7, 8, 9].map(|second| (CheckResult::TimedOut, second)));
+}
+
+/// Two passes would bring it back, unless three failures came between them.
+#[test]
+fn while_packets_are_shed_a_backend_that_is_down_gets_one_result_for_each_round() {
+    use CheckResult::{Passed, TimedOut};
+    let results_if_down_from = |round| {
+        let (is_down_from_round, answers_in_round) = (Some(round), Some(5));
+        let scene = Scene { sheds_for_s: 9, later_rounds: 7, lasts_s: 9, ..Scene::default() };
+        Vec::from_iter(
+            results_of(Scene { is_down_from_round, answers_in_round, ..scene }).iter().map(|it| it.0),
+        )
+    };
+    assert_eq!(results_if_down_from(0), [&[TimedOut; 4][..], &[Passed; 2], &[TimedOut; 2]].concat());
+    // The checks of the first four rounds are being made again, and pass too.
+    assert_eq!(results_if_down_from(5), [Passed, Passed, TimedOut, TimedOut]);
+}
+
+#[test]
+fn a_check_that_is_made_again_and_passes_speaks_for_a_backend_that_is_up() {
+    let results =
+        results_of(Scene { sheds_for_s: 9, answers_in_round: Some(5), lasts_s: 9, ..Scene::default() });
+    assert_eq!(results, [(CheckResult::Passed, 4)]);
 }

@@ -52,7 +52,9 @@ pub struct VipWatch {
     checked: BTreeMap<Path, Vec<CheckOrder>>,
     /// The configuration that those were last read from.
     checked_in: Option<Version>,
-    pub(super) answered_after_move: BTreeSet<BackendId>,
+    answered_after_move: BTreeSet<BackendId>,
+    /// The backends that have passed a check that was made again.
+    passed_repeats: BTreeSet<BackendId>,
 }
 
 pub(super) struct Check {
@@ -121,11 +123,27 @@ impl VipWatch {
         let Check { order, attempts, slot, connection, .. } = self.running.get_mut(&(from, target, own))?;
         if connection.result.is_none() {
             self.outgoing.extend(connection.handle(header, data).map(|packet| (from, *slot, packet)));
-            // The next round's check gets a bad answer too, and one such answer must not count for many.
-            let counts = |&result: &CheckResult| *attempts == 1 || result == CheckResult::Passed;
-            self.results.extend(connection.result.filter(counts).map(|result| (order.backend, result)));
+            match connection.result {
+                Some(result) if *attempts == 1 => self.results.push((order.backend, result)),
+                Some(CheckResult::Passed) => _ = self.passed_repeats.insert(order.backend),
+                // The next round's check gets a bad answer too, and one such answer must not count for many.
+                _ => {}
+            }
         }
         Some(())
+    }
+
+    /// What to tell the leader, if anything. Many rounds' repeats can pass in one good moment. So they keep a backend in
+    /// service, but bring none back.
+    pub(super) fn take_results(&mut self, table: &RoutingTable) -> Option<Vec<(BackendId, CheckResult)>> {
+        while let Some(backend) = self.passed_repeats.pop_first() {
+            self.results
+                .extend((!table.unhealthy.contains(&backend)).then_some((backend, CheckResult::Passed)));
+        }
+        while let Some(backend) = self.answered_after_move.pop_first() {
+            self.results.push((backend, CheckResult::AnsweredAfterMove));
+        }
+        (!self.results.is_empty()).then(|| std::mem::take(&mut self.results))
     }
 
     pub(super) fn retransmit(&mut self, now: Time, every: Duration) {
