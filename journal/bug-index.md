@@ -102,7 +102,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [checks-starved](bugs/checks-starved.md): repeats of silent backends' checks kept other backends from being checked
 - [dear-large-vip](bugs/dear-large-vip.md) (**open**): each new flow at a VIP hashes all its backends
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
-- [flap-backend](bugs/flap-backend.md) (**open**): repeated health checks pass together
+- [flap-backend](bugs/flap-backend.md): repeated health checks passed together
 - [forgotten-backend](bugs/forgotten-backend.md): an old backend's answers left by the NAT after the log was lost
 - [former-ports-one-slot](bugs/former-ports-one-slot.md) (**open**): Former backends that call one server from their old port share one slot's ports
 - [forwarded-hold-down](bugs/forwarded-hold-down.md): a new port forward ignored its port's hold-downs
@@ -121,7 +121,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [swallowed-checks](bugs/swallowed-checks.md): a silent switch took healthy backends out of service
 - [swallowed-refusal](bugs/swallowed-refusal.md): after a failover, the NAT dropped the tier's own errors about hairpinned lookups
 - [twin-ends-drain](bugs/twin-ends-drain.md): removing a TCP VIP ended another VIP's draining UDP flows at the same address and port
-- [verdict-holds-packets](bugs/verdict-holds-packets.md) (**open**): with very many backends, each change of health holds all packets
+- [verdict-holds-packets](bugs/verdict-holds-packets.md): with very many backends, each change of health held all packets
 - [who-backend-or-tenant](bugs/who-backend-or-tenant.md): a backend's flow and the default tenant's look the same
 
 ## Commands, the API and upkeep
