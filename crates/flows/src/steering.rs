@@ -5,16 +5,19 @@
 //! columns, and then checks and hashes eight packets at a time with vector instructions. Whatever is not sound TCP or UDP
 //! between routable addresses is left to [`Policy::steering`], which must give the same slots for the rest.
 
+mod named;
+
 use std::hint::select_unpredictable;
 use std::net::{Ipv4Addr, SocketAddrV4};
 
 use ferry_wire::config::FIRST_PORT;
 use ferry_wire::packet::tcp::{self, Flags};
 use ferry_wire::packet::{Protocol, ipv4, udp};
-use ferry_wire::{Network, SlotId, TenantId};
+use ferry_wire::{Network, Side, SlotId};
 use multiversion::multiversion;
-use zerocopy::FromBytes;
+use zerocopy::{FromBytes, FromZeros};
 
+pub use self::named::Claim;
 use crate::Policy;
 use crate::key::{Tuple, Way};
 use crate::lookup::port_key;
@@ -26,9 +29,13 @@ const IP_BYTES: u32 = size_of::<ipv4::Header>() as u32;
 /// An ordinary packet has room for UDP's header, whatever its protocol.
 const HEADER_BYTES: usize = size_of::<ipv4::Header>() + size_of::<udp::Header>();
 const TCP_HEADER_BYTES: usize = size_of::<ipv4::Header>() + size_of::<tcp::Header>();
-/// SipHash ends its input with the length in bytes: of a client's address and port, or of a protocol and two such ends.
+/// SipHash ends its input with the length in bytes: of a client's address and port, of a protocol and two such ends, or of
+/// those and a named tenant's VNI.
 const CLIENT: u64 = 6 << 56;
 const CONNECTION: u64 = 13 << 56;
+const NAMED_CONNECTION: u64 = 17 << 56;
+/// The most packets in a batch. A word has a bit for each.
+pub const SLOT_BATCH_PACKETS: usize = u64::BITS as usize;
 /// So many packets are worked on at once.
 const LANES: usize = 8;
 /// Takes the place of the way, and then of the slot, of a packet that is left to the general path.
@@ -45,6 +52,7 @@ const USUAL_FLAGS: u32 = {
 #[derive(Clone, Copy)]
 pub struct Ordinary<'a> {
     from: Network,
+    vni: u32,
     headers: &'a [u8; HEADER_BYTES],
     /// See [`Columns::tcp`]. Zero if it is too short for TCP, as a flood's datagrams often are.
     tcp: u32,
@@ -52,21 +60,23 @@ pub struct Ordinary<'a> {
 }
 
 /// Ordinary packets whose slots are yet to be worked out.
-pub struct SlotBatch {
+pub struct SlotBatch<Tag> {
     hash_key: [u64; 2],
     count: usize,
-    /// The caller's number for each.
-    tags: [u16; Self::PACKETS],
+    /// What the caller knows each by.
+    tags: [Tag; SLOT_BATCH_PACKETS],
     columns: Columns,
     ways: Column,
     slots: Column,
+    /// The low half of each one's hash, if any is a named tenant's.
+    hashes: Column,
 }
 
 /// A word of each packet. The compiler turns a loop over these into vector instructions.
-type Column = [u32; SlotBatch::PACKETS];
+type Column = [u32; SLOT_BATCH_PACKETS];
 
 /// Words of the headers have their first byte lowest, as SipHash reads them.
-#[derive(Default)]
+#[derive(FromZeros)]
 struct Columns {
     ip: [Column; 5],
     ports: Column,
@@ -76,12 +86,20 @@ struct Columns {
     /// With any padding.
     bytes: Column,
     from: Column,
+    vni: Column,
 }
 
 impl Policy {
-    /// None if the packet needs more than [`SlotBatch`] knows, or a route to say whose it is.
+    /// The pool's first address and how many it has, if that is all that a packet's way depends on.
+    fn plain_pool(&self) -> Option<(u32, u32)> {
+        self.pool.only_run().filter(|_| !self.service_ports.lists_ipv4() && !self.has_folded_vips())
+    }
+}
+
+impl<'a> Ordinary<'a> {
+    /// None if the packet needs more than [`SlotBatch`] knows.
     #[inline(always)]
-    pub fn read_ordinary<'a>(&self, from: Network, packet: &'a [u8]) -> Option<Ordinary<'a>> {
+    pub fn read(side: Side, vni: u32, packet: &'a [u8]) -> Option<Self> {
         let (headers, tcp) = match packet.first_chunk::<TCP_HEADER_BYTES>() {
             Some(all) => (all.first_chunk()?, u32::from_le_bytes(all.as_chunks().0[8])),
             None => {
@@ -90,26 +108,11 @@ impl Policy {
             }
         };
         let (ip, _) = ipv4::Header::ref_from_prefix(headers).ok()?;
-        let is_ordinary = ip.version_and_words == NO_OPTIONS
-            && !ip.is_fragment()
-            && ip.protocol != Protocol::Icmp as u8
-            && from.0 < self.first_routed_network();
-        is_ordinary.then_some(Ordinary { from, headers, tcp, bytes: packet.len() })
+        let is_ordinary =
+            ip.version_and_words == NO_OPTIONS && !ip.is_fragment() && ip.protocol != Protocol::Icmp as u8;
+        is_ordinary.then_some(Self { from: side.into(), vni, headers, tcp, bytes: packet.len() })
     }
 
-    /// Where tenants have names, only a route says whose a packet is. As one comparison, that takes no branch on the side.
-    #[inline(always)]
-    fn first_routed_network(&self) -> u32 {
-        select_unpredictable(self.routes.has_named_tenants(), Network::from(TenantId::DEFAULT).0, u32::MAX)
-    }
-
-    /// The pool's first address and how many it has, if that is all that a packet's way depends on.
-    fn plain_pool(&self) -> Option<(u32, u32)> {
-        self.pool.only_run().filter(|_| !self.service_ports.lists_ipv4() && !self.has_folded_vips())
-    }
-}
-
-impl Ordinary<'_> {
     #[inline(always)]
     fn word(self, index: usize) -> u32 {
         u32::from_le_bytes(self.headers.as_chunks().0[index])
@@ -121,48 +124,60 @@ impl Ordinary<'_> {
     }
 }
 
-impl SlotBatch {
-    /// The most that it holds.
-    pub const PACKETS: usize = 32;
-
+impl<Tag: Copy + Default> SlotBatch<Tag> {
     /// The key is the configuration's `hash_key`.
     #[inline]
     pub fn new(hash_key: [u64; 2]) -> Self {
-        let (tags, columns, ways, slots) = Default::default();
-        Self { hash_key, count: 0, tags, columns, ways, slots }
+        let (tags, [ways, slots, hashes]) = ([Tag::default(); SLOT_BATCH_PACKETS], FromZeros::new_zeroed());
+        Self { hash_key, count: 0, tags, columns: Columns::new_zeroed(), ways, slots, hashes }
     }
 
     /// Panics if the batch is full.
     #[inline(always)]
-    pub fn push(&mut self, tag: u16, packet: Ordinary) {
-        let (Columns { ip, ports, udp, tcp, bytes, from }, lane) = (&mut self.columns, self.count);
+    pub fn push(&mut self, tag: Tag, packet: Ordinary) {
+        let (Columns { ip, ports, udp, tcp, bytes, from, vni }, lane) = (&mut self.columns, self.count);
         self.tags[lane] = tag;
         ip.iter_mut().enumerate().for_each(|(word, column)| column[lane] = packet.word(word));
         [ports[lane], udp[lane], tcp[lane]] = [packet.word(5), packet.word(6), packet.tcp];
-        (bytes[lane], from[lane]) = (packet.bytes as u32, packet.from.0);
+        [bytes[lane], from[lane], vni[lane]] = [packet.bytes as u32, packet.from.0, packet.vni];
         self.count = lane + 1;
     }
 
-    /// Empties the batch, and gives each packet's tag and slot. One that is left to the general path has none.
+    /// Empties the batch, and gives each packet's tag, with its slot and its network. One that is left to the general path
+    /// has its VNI instead.
+    ///
+    /// If any tenant has a name, a packet from the tenants' side gets a slot only if its peer `may_send` for its source.
     #[inline]
-    pub fn take_slots(&mut self, policy: &Policy) -> impl Iterator<Item = (u16, Option<SlotId>)> + Clone {
+    pub fn take_slots(
+        &mut self,
+        policy: &Policy,
+        mut may_send: impl FnMut(Tag, Claim) -> bool,
+    ) -> impl Iterator<Item = (Tag, Result<(SlotId, Network), u32>)> {
         let (count, pool) = (std::mem::take(&mut self.count), policy.plain_pool());
         find_ways(&self.columns, count, pool.unwrap_or_default(), &mut self.ways);
+        let mut named = 0;
+        if policy.routes.has_named_tenants() {
+            let may_send = |lane: usize, claim: Claim| may_send(self.tags[lane], claim);
+            named = self.columns.find_tenants(count, &policy.routes, &mut self.ways, may_send);
+        }
         if pool.is_none() {
             self.correct_ways(count, policy);
         }
-        let mut to_public_ports =
-            hash_to_slots(self.hash_key, (&self.columns, &self.ways), count, policy.slots(), &mut self.slots);
+        let (packets, hashes) = ((&self.columns, &self.ways), (named != 0).then_some(&mut self.hashes));
+        hash_to_slots(self.hash_key, packets, count, policy.slots(), &mut self.slots, hashes);
+        if policy.routes.has_folded_tenants() {
+            self.columns.fold(named, policy, [&self.ways, &self.hashes], &mut self.slots);
+        }
         // The slot of such a packet is its port's, whatever its hash.
-        to_public_ports &= !u32::MAX.unbounded_shl(count as u32);
-        while to_public_ports != 0 {
-            let lane = to_public_ports.trailing_zeros() as usize;
-            to_public_ports &= to_public_ports - 1;
+        for lane in lanes_of(lanes_where(&self.ways, count, Way::ToPublic as u32)) {
             let located = policy.pool.locate(self.columns.tuple(lane).destination);
             self.slots[lane] = located.map_or(UNUSUAL, |(slot, _)| slot.0);
         }
-        let slots = self.slots.iter().map(|&slot| (slot != UNUSUAL).then_some(SlotId(slot)));
-        self.tags[..count].iter().copied().zip(slots)
+        let Self { tags, slots, columns: Columns { from, vni, .. }, .. } = &*self;
+        (0..count.min(SLOT_BATCH_PACKETS)).map(move |lane| match slots[lane] {
+            UNUSUAL => (tags[lane], Err(vni[lane])),
+            slot => (tags[lane], Ok((SlotId(slot), Network(from[lane])))),
+        })
     }
 
     /// For a policy whose ways take lookups. A packet for a folded tenant's VIP is left to the general path.
@@ -235,11 +250,29 @@ fn address_of(word: u32) -> Ipv4Addr {
 /// Goes over whole vectors, as many as have so many packets.
 #[inline(always)]
 fn for_lanes(count: usize, mut work: impl FnMut(usize)) {
-    for vector in 0..count.div_ceil(LANES).min(SlotBatch::PACKETS / LANES) {
+    for vector in 0..count.div_ceil(LANES).min(SLOT_BATCH_PACKETS / LANES) {
         for lane in 0..LANES {
             work(vector * LANES + lane);
         }
     }
+}
+
+/// A bit for each of the first so many lanes that has this value.
+#[multiversion(targets("x86_64+avx512f+avx512vl+avx512vbmi2", "x86_64+avx2"))]
+fn lanes_where(column: &Column, count: usize, value: u32) -> u64 {
+    let bits_of =
+        |half: &[u32]| (0..).zip(half).fold(0, |bits, (lane, &it)| bits | u32::from(it == value) << lane);
+    let (low, high) = column.split_at(SLOT_BATCH_PACKETS / 2);
+    (u64::from(bits_of(low)) | u64::from(bits_of(high)) << u32::BITS) & !u64::MAX.unbounded_shl(count as u32)
+}
+
+#[inline(always)]
+fn lanes_of(mut bits: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let lane = (bits != 0).then_some(bits.trailing_zeros() as usize % SLOT_BATCH_PACKETS);
+        bits &= bits.wrapping_sub(1);
+        lane
+    })
 }
 
 /// Checks each packet, and gives it the way that [`port_key`] would under a [plain pool](Policy::plain_pool).
@@ -264,48 +297,71 @@ fn find_ways(columns: &Columns, count: usize, pool: (u32, u32), ways: &mut Colum
 }
 
 /// SipHash-1-3, scaled to the number of slots. No library hashes several messages at once, so it is written out here.
-/// Returns a bit for each lane whose packet is for a public port.
+/// A named tenant's input has a block more, so that is worked out only if there is room for the `hashes`.
 #[multiversion(targets("x86_64+avx512f+avx512vl+avx512vbmi2", "x86_64+avx2"))]
 fn hash_to_slots(
     key: [u64; 2],
-    packets: (&Columns, &Column),
+    (columns, ways): (&Columns, &Column),
     count: usize,
     all_slots: u32,
     slots: &mut Column,
-) -> u32 {
+    hashes: Option<&mut Column>,
+) {
     let constants = [*b"somepseu", *b"dorandom", *b"lygenera", *b"tedbytes"].map(u64::from_be_bytes);
     let start = [constants[0] ^ key[0], constants[1] ^ key[1], constants[2] ^ key[0], constants[3] ^ key[1]];
-    let ((columns, ways), all_slots) = (packets, u64::from(all_slots));
-    for_lanes(
-        count,
-        #[inline(always)]
-        |lane| {
-            let (ports, way) = (u64::from(columns.ports[lane]), ways[lane]);
-            let source = u64::from(columns.ip[3][lane]) | (ports & 0xFFFF) << 32;
-            let destination = u64::from(columns.ip[4][lane]) | (ports >> 16) << 32;
-            // A client's input has only the second block.
-            let client = select_unpredictable(way == Way::ToVip as u32, source, destination) | CLIENT;
-            let first = u64::from(columns.protocol(lane)) | source << 8 | destination << 56;
-            let last =
-                select_unpredictable(way == Way::FromTenant as u32, destination >> 8 | CONNECTION, client);
-            let hash = sip_hash(start, first, last);
-            // The same as `hash::scale`. Vectors multiply only halves of words.
-            let scaled =
-                (((hash >> 32) * all_slots + ((u64::from(hash as u32) * all_slots) >> 32)) >> 32) as u32;
-            slots[lane] = select_unpredictable(way == UNUSUAL, UNUSUAL, scaled);
-        },
-    );
-    (0..).zip(ways).fold(0, |bits, (lane, &way)| bits | u32::from(way == Way::ToPublic as u32) << lane)
+    match hashes {
+        None => for_lanes(
+            count,
+            #[inline(always)]
+            |lane| slots[lane] = scale(columns.hash(start, lane, ways[lane], false), ways[lane], all_slots),
+        ),
+        Some(hashes) => for_lanes(
+            count,
+            #[inline(always)]
+            |lane| {
+                let hash = columns.hash(start, lane, ways[lane], true);
+                (slots[lane], hashes[lane]) = (scale(hash, ways[lane], all_slots), hash as u32);
+            },
+        ),
+    }
+}
+
+/// The same as `hash::scale`. Vectors multiply only halves of words.
+#[inline(always)]
+fn scale(hash: u64, way: u32, all_slots: u32) -> u32 {
+    let all_slots = u64::from(all_slots);
+    let scaled = (((hash >> 32) * all_slots + ((u64::from(hash as u32) * all_slots) >> 32)) >> 32) as u32;
+    select_unpredictable(way == UNUSUAL, UNUSUAL, scaled)
+}
+
+impl Columns {
+    /// A client's input has only the last block, and only a named tenant's has the middle one.
+    #[inline(always)]
+    fn hash(&self, start: [u64; 4], lane: usize, way: u32, may_be_named: bool) -> u64 {
+        let (ports, is_connection) = (u64::from(self.ports[lane]), way == Way::FromTenant as u32);
+        let source = u64::from(self.ip[3][lane]) | (ports & 0xFFFF) << 32;
+        let destination = u64::from(self.ip[4][lane]) | (ports >> 16) << 32;
+        let client = select_unpredictable(way == Way::ToVip as u32, source, destination) | CLIENT;
+        let first = u64::from(self.protocol(lane)) | source << 8 | destination << 56;
+        let mut state = compress_if(is_connection, start, first);
+        let mut last = select_unpredictable(is_connection, destination >> 8 | CONNECTION, client);
+        if may_be_named {
+            let is_named = is_connection & (self.from[lane] > Network::from(Side::Tenants).0);
+            let vni = u64::from(self.vni[lane].swap_bytes());
+            state = compress_if(is_named, state, destination >> 8 | vni << 40);
+            last = select_unpredictable(is_named, vni >> 24 | NAMED_CONNECTION, last);
+        }
+        let [a, b, c, d] = compress(state, last);
+        let [a, b, c, d] = round(round(round([a, b, c ^ 0xff, d])));
+        a ^ b ^ c ^ d
+    }
 }
 
 #[inline(always)]
-fn sip_hash(start: [u64; 4], first: u64, last: u64) -> u64 {
-    let [a, b, c, d] = compress(start, first);
-    let either =
-        |after_first, word: usize| select_unpredictable(last >= CONNECTION, after_first, start[word]);
-    let [a, b, c, d] = compress([either(a, 0), either(b, 1), either(c, 2), either(d, 3)], last);
-    let [a, b, c, d] = round(round(round([a, b, c ^ 0xff, d])));
-    a ^ b ^ c ^ d
+fn compress_if(has_block: bool, state: [u64; 4], block: u64) -> [u64; 4] {
+    let [a, b, c, d] = compress(state, block);
+    let either = |after, word: usize| select_unpredictable(has_block, after, state[word]);
+    [either(a, 0), either(b, 1), either(c, 2), either(d, 3)]
 }
 
 #[inline(always)]
@@ -325,8 +381,8 @@ fn round([a, b, c, d]: [u64; 4]) -> [u64; 4] {
 #[cfg(test)]
 mod tests {
     use etherparse::PacketBuilder;
+    use ferry_wire::ConfigFile;
     use ferry_wire::table::RoutingTable;
-    use ferry_wire::{ConfigFile, Side};
     use proptest::prelude::*;
 
     use super::*;
@@ -340,16 +396,41 @@ mod tests {
     /// With these no lookup is needed, and the ways are worked out by vectors too.
     const PLAIN_CONFIG: &str = "public = ['198.18.0.1']
         vips = [{ address = '203.0.113.1:8080', backends = [{ address = '10.0.0.2:80' }] }]";
-    const TENANT: &str = "[tenants.acme]
-        vni = 5001
-        routes = [{ prefix = '10.0.0.0/24', via = ['192.0.2.7:4789'], mac = '02:00:00:00:00:07' }]";
+    const OWN_VNI: u32 = 0xAB_CDEF;
+    /// One has a VNI of its own, and the other shares the default tenant's.
+    const TENANTS: &str = "[tenants.acme]
+        vni = 0xABCDEF
+        routes = [{ prefix = '0.0.0.0/2', via = ['192.0.2.7:4789'], mac = '02:00:00:00:00:07' }]
+        [tenants.beta]
+        vni = 1
+        routes = [{ prefix = '64.0.0.0/3', via = ['192.0.2.8:4789'], mac = '02:00:00:00:00:08' }]";
+
+    /// A packet's side and its VNI.
+    type From = (Side, u32);
+    const OUTSIDE: From = (Side::Outside, 2);
+
+    fn by_fast_path(
+        policy: &Policy,
+        key: [u64; 2],
+        (side, vni): From,
+        packet: &[u8],
+    ) -> Option<(SlotId, Network)> {
+        let mut batch = SlotBatch::new(key);
+        batch.push((), Ordinary::read(side, vni, packet)?);
+        batch.take_slots(policy, |_, _| true).next().unwrap().1.ok()
+    }
+
+    fn by_general_path(policy: &Policy, (side, vni): From, packet: &[u8]) -> Option<(SlotId, Network)> {
+        let steering = policy.steering(side.into(), Some(vni), packet).ok().filter(|it| !it.is_flowless)?;
+        Some((steering.slot, steering.named_route.map_or(side.into(), |it| it.network)))
+    }
 
     prop_compose! {
         fn any_table()(
             key in any::<[u64; 2]>(),
             slots in 1..200_000_u32,
             config in prop::sample::select(&[CONFIG, PLAIN_CONFIG][..]),
-            tenant in prop::sample::select(&["", TENANT][..]),
+            tenant in prop::sample::select(&["", TENANTS][..]),
             is_port_held in any::<bool>(),
         ) -> RoutingTable {
             let file: ConfigFile = toml::from_str(&format!("{config}\n{tenant}")).unwrap();
@@ -362,20 +443,20 @@ mod tests {
 
     prop_compose! {
         fn sound_packet()(
-            side in prop::sample::select(&Side::ALL[..]),
+            from in prop::sample::select(&[OUTSIDE, (Side::Backends, 3), (Side::Tenants, 1), (Side::Tenants, OWN_VNI)][..]),
             source in prop_oneof![Just(BACKEND.to_bits()), 0x0100_0000..0x7f00_0000_u32],
             destination in prop_oneof![Just(PUBLIC.to_bits()), 0xb000_0000..0xe000_0000_u32],
             ports in [prop_oneof![Just(50_000), any::<u16>()], prop_oneof![Just(8080), any::<u16>()]],
             is_tcp in any::<bool>(),
             payload_bytes in 0..=12_usize,
-        ) -> (Network, Vec<u8>) {
+        ) -> (From, Vec<u8>) {
             let (ip, mut packet) = (PacketBuilder::ipv4(source.to_be_bytes(), destination.to_be_bytes(), 9), Vec::new());
             if is_tcp {
                 ip.tcp(ports[0], ports[1], 1, 1000).ack(1).write(&mut packet, &[]).unwrap();
             } else {
                 ip.udp(ports[0], ports[1]).write(&mut packet, &vec![7; payload_bytes]).unwrap();
             }
-            (side.into(), packet)
+            (from, packet)
         }
     }
 
@@ -392,14 +473,14 @@ mod tests {
     fn a_packet_from_or_to_a_martian_address_is_left_to_the_general_path() {
         let file: ConfigFile = toml::from_str(PLAIN_CONFIG).unwrap();
         let table = RoutingTable::new(0, file.resolve([1, 2]).unwrap());
-        let (policy, mut batch) = (Policy::of(&table), SlotBatch::new([1, 2]));
+        let policy = Policy::of(&table);
         let martians = [[0, 1, 2, 3], [127, 0, 0, 1], [169, 254, 0, 1], [224, 0, 0, 1], [255; 4]];
         for address in martians.into_iter().chain([[1; 4], [169, 253, 0, 1], [223, 255, 255, 255]]) {
             for (source, destination) in [(address, [9; 4]), ([9; 4], address)] {
                 let mut packet = Vec::new();
                 PacketBuilder::ipv4(source, destination, 9).udp(1, 2).write(&mut packet, &[7; 12]).unwrap();
-                batch.push(0, policy.read_ordinary(Network::OUTSIDE, &packet).unwrap());
-                let (_, slot) = batch.take_slots(&policy).next().unwrap();
+                assert!(Ordinary::read(Side::Outside, 2, &packet).is_some());
+                let slot = by_fast_path(&policy, [1, 2], OUTSIDE, &packet);
                 assert_eq!(slot.is_none(), martians.contains(&address), "{address:?}");
             }
         }
@@ -408,14 +489,14 @@ mod tests {
     #[test]
     fn an_empty_datagram_is_ordinary_and_no_packet_that_is_cut_short_gets_a_slot() {
         let config = ferry_wire::ConfigFile::default().resolve([1, 2]).unwrap();
-        let (policy, mut batch) = (Policy::new(&config), SlotBatch::new(config.hash_key));
+        let policy = Policy::new(&config);
         let (ip, mut datagram, mut segment) = (|| PacketBuilder::ipv4([1; 4], [9; 4], 9), vec![], vec![]);
         ip().udp(1, 2).write(&mut datagram, &[]).unwrap();
         ip().tcp(1, 2, 3, 4).syn().write(&mut segment, &[]).unwrap();
         for whole in [datagram, segment] {
             for packet in (HEADER_BYTES..=whole.len()).map(|length| &whole[..length]) {
-                batch.push(0, policy.read_ordinary(Network::OUTSIDE, packet).unwrap());
-                let (_, slot) = batch.take_slots(&policy).next().unwrap();
+                assert!(Ordinary::read(Side::Outside, 2, packet).is_some());
+                let slot = by_fast_path(&policy, config.hash_key, OUTSIDE, packet).map(|(slot, _)| slot);
                 assert_eq!(slot.is_some(), packet.len() == whole.len());
                 assert_eq!(slot, policy.steer(Network::OUTSIDE, packet).ok());
             }
@@ -426,21 +507,21 @@ mod tests {
         #[test]
         fn a_batch_gets_the_slots_that_its_packets_get_alone(
             table in any_table(),
-            packets in prop::collection::vec(sound_packet(), 0..4 * SlotBatch::PACKETS),
+            packets in prop::collection::vec(sound_packet(), 0..3 * SLOT_BATCH_PACKETS),
         ) {
             let (policy, mut batch) = (Policy::of(&table), SlotBatch::new(table.config.hash_key));
-            let needs_route = |(from, _): &(Network, _)| from.side() == Side::Tenants && !table.config.tenants.is_empty();
-            let (left, packets): (Vec<_>, Vec<_>) = packets.into_iter().partition(needs_route);
-            prop_assert!(left.iter().all(|(from, packet)| policy.read_ordinary(*from, packet).is_none()));
-            for packets in packets.chunks(SlotBatch::PACKETS) {
-                for (tag, (from, packet)) in (0..).zip(packets) {
-                    batch.push(tag, policy.read_ordinary(*from, packet).unwrap());
+            for packets in packets.chunks(SLOT_BATCH_PACKETS) {
+                for (tag, ((side, vni), packet)) in packets.iter().enumerate() {
+                    batch.push(tag, Ordinary::read(*side, *vni, packet).unwrap());
                 }
-                let slots = Vec::from_iter(batch.take_slots(&policy));
+                let is_vouched_for = |tag: usize| !tag.is_multiple_of(5);
+                let slots = Vec::from_iter(batch.take_slots(&policy, |tag, _| is_vouched_for(tag)));
                 prop_assert_eq!(slots.len(), packets.len());
-                for (tag, slot) in slots {
-                    let (from, packet) = &packets[usize::from(tag)];
-                    prop_assert_eq!(policy.steer(*from, packet).ok(), Some(slot.unwrap()));
+                for (tag, found) in slots {
+                    let (from, packet) = &packets[tag];
+                    let is_asked = from.0 == Side::Tenants && !table.config.tenants.is_empty();
+                    let general = by_general_path(&policy, *from, packet).unwrap();
+                    prop_assert_eq!(found, (!is_asked || is_vouched_for(tag)).then_some(general).ok_or(from.1));
                 }
             }
         }
@@ -454,8 +535,7 @@ mod tests {
             (from, sound) in sound_packet(),
             mends_checksum in any::<bool>(),
         ) {
-            let (policy, mut batch) = (Policy::of(&table), SlotBatch::new(table.config.hash_key));
-            let vni = Some(table.config.edge.vni(from.side()));
+            let (policy, (side, vni)) = (Policy::of(&table), from);
             for (at, value) in (0..sound.len()).flat_map(|at| (0..=u8::MAX).map(move |value| (at, value))) {
                 let mut packet = sound.clone();
                 packet[at] = value;
@@ -463,16 +543,15 @@ mod tests {
                     let (header, _) = ipv4::Header::read_from_prefix(&packet).unwrap();
                     header.write_with_checksum(&mut packet[..size_of::<ipv4::Header>()]);
                 }
-                if let Some(ordinary) = policy.read_ordinary(from, &packet) {
-                    batch.push(0, ordinary);
-                    let general = policy.steering(from, vni, &packet).map(|it| (it.slot, it.is_flowless));
+                if let Some(ordinary) = Ordinary::read(side, vni, &packet) {
+                    let general = policy.steering(side.into(), Some(vni), &packet);
                     let source = ipv4::Header::ref_from_prefix(&packet).unwrap().0.source();
                     prop_assert_eq!(ordinary.source(), source);
                     // What a switch must do with these depends on their peer, and on more than their first address.
                     prop_assert!(!matches!(general, Err(Discard::Fragment | Discard::NotIpv4)));
-                    prop_assert!(policy.steering(from, vni, &packet).ok().is_none_or(|it| it.source == source));
-                    if let Some(slot) = batch.take_slots(&policy).next().unwrap().1 {
-                        prop_assert_eq!(general, Ok((slot, false)));
+                    prop_assert!(general.ok().is_none_or(|it| it.source == source));
+                    if let Some(found) = by_fast_path(&policy, table.config.hash_key, from, &packet) {
+                        prop_assert_eq!(by_general_path(&policy, from, &packet), Some(found));
                     }
                 }
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::SocketAddrV4;
 use std::time::Duration;
 
-use ferry_flows::{Discard, SlotBatch, Verdict};
+use ferry_flows::{Discard, Ordinary, SlotBatch, Verdict};
 use ferry_wire::config::{Backend, Timeouts, Vip, VipProtocol};
 use ferry_wire::tenant::Tenant;
 use ferry_wire::{Config, Network, Side, VERSION};
@@ -152,9 +152,19 @@ fn a_switchs_fast_path_gives_its_packets_the_same_slots() {
     let policy = Tier::new(&config).cx.policy;
     for to in [vip, VIP, FORWARDED, end([203, 0, 113, 3], 8080)] {
         let (packet, mut batch) = (syn(CLIENT, to), SlotBatch::new(config.hash_key));
-        batch.push(0, policy.read_ordinary(Network::OUTSIDE, &packet).unwrap());
-        let (_, slot) = batch.take_slots(&policy).next().unwrap();
+        batch.push((), Ordinary::read(Side::Outside, config.edge.outside_vni, &packet).unwrap());
+        let slot = batch.take_slots(&policy, |_, _| true).next().unwrap().1.ok().map(|(slot, _)| slot);
         assert_eq!(slot, (to != vip).then(|| policy.steer(Side::Outside, &packet).unwrap()));
+    }
+    let named = config.tenants.iter().find(|it| it.tenant.home.is_some()).unwrap();
+    let (vni, backend) = (named.tenant.vni, config.vips.last().unwrap().backends[0].address);
+    let std::net::SocketAddr::V4(backend) = backend else { unreachable!() };
+    for port in (1000..1050).chain([backend.port()]) {
+        let (packet, mut batch) =
+            (syn(SocketAddrV4::new(*backend.ip(), port), CLIENT), SlotBatch::new(config.hash_key));
+        batch.push((), Ordinary::read(Side::Tenants, vni, &packet).unwrap());
+        let (_, found) = batch.take_slots(&policy, |_, _| true).next().unwrap();
+        assert_eq!(found, Ok((policy.steer(named.id, &packet).unwrap(), named.id.into())));
     }
 }
 
