@@ -3,21 +3,26 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use ferry_sim::fault::Harm;
+use ferry_sim::fault::{Harm, Site};
 
 use ferry_sim::{Detail, Setup, Transcript, ms, us};
-use ferry_wire::Time;
 use ferry_wire::api::{Goal, Outcome};
+use ferry_wire::{Epoch, NodeId, Time};
 
 use crate::script::*;
 
-/// Four instances of eight serve 2,048 slots, so to use them all takes 16 moves or more.
+/// Four instances of eight serve 2,048 slots, so to use them all takes 16 moves or more. They share a host.
 fn tier(switches: u16) -> Script {
-    let mut setup = Setup { threads: vec![1; 8], socket_datagrams: 4096, ..Setup::plain(2048) };
+    half_used(switches, 8, true)
+}
+
+fn half_used(switches: u16, instances: u16, shares_host: bool) -> Script {
+    let threads = vec![1; instances.into()];
+    let mut setup = Setup { threads, shares_host, socket_datagrams: 4096, ..Setup::plain(2048) };
     setup.config.switches = switches;
     setup.busy_slots.retain(|slot| slot.0 % 64 == 0);
     let mut script = Script::with(setup);
-    script.begin(Goal::Scale(4)).skip(s(2));
+    script.begin(Goal::Scale(instances / 2)).skip(s(2));
     script
 }
 
@@ -111,6 +116,35 @@ fn but_not_for_long_if_one_is_stuck() {
     let rounds = Vec::from_iter(moments(&script, &["log: planned"]).into_keys());
     assert!((ms(190)..ms(250)).contains(&(rounds[1] - rounds[0])), "{rounds:?}");
     script.end();
+}
+
+/// How long 16 instances take to become 32, if every other source stalls for 170 ms as each of its moves is planned.
+fn scale_with_slow_sources(shares_host: bool) -> Duration {
+    let mut script = half_used(25, 32, shares_host);
+    let slow = Vec::from_iter((0..16).step_by(2).map(worker));
+    let (began, mut last_epoch) = (script.begin(Goal::Scale(32)).world.now, Epoch(0));
+    while script.outcome().is_none() || script.world.cluster().serving() < 32 {
+        let moves = script.world.cluster().moves.values().map(|open| open.of.clone());
+        for of in Vec::from_iter(moves.filter(|of| of.epoch > last_epoch)) {
+            let source = Site::Node(NodeId::Worker(of.source.worker));
+            if slow.contains(&source) {
+                script.now(&[source], Harm::Freeze, ms(170));
+            }
+            last_epoch = of.epoch;
+        }
+        assert!(script.wait(us(20)).world.now - began < s(5), "{}", script.world.transcript);
+    }
+    assert_eq!(script.outcome(), Some(Outcome::Complete));
+    let took = script.world.now - began;
+    script.end();
+    took
+}
+
+#[test]
+fn across_hosts_a_slow_move_holds_up_only_its_own_hosts() {
+    let [apart, together] = [false, true].map(scale_with_slow_sources);
+    println!("{apart:?} on hosts of their own, {together:?} on one");
+    assert!(apart < ms(900) && together > ms(1200), "{apart:?} on hosts of their own, {together:?} on one");
 }
 
 #[test]

@@ -4,13 +4,16 @@
 //! once, their copies would fill those hosts together, and each would be slow enough to go stale. So moves are planned and
 //! granted in rounds, a few at a time. Those of one round end at about the same moment, and their flips share a message.
 //!
-//! A round waits for the steps that the last one began. Those take longer as hosts run out of time, so a tier that has none
-//! to spare moves its slots more slowly, and its packets are not delayed for them.
+//! A host sits rounds out while a step that it has begun is unfinished. Steps take longer as it runs out of time, so a host
+//! that has none to spare moves its slots more slowly, and its packets are not delayed for them. The other hosts go on.
+//! Workers are taken to share a host if they share an IP address.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::time::Duration;
 
-use ferry_wire::log::Record;
-use ferry_wire::{Epoch, Time};
+use ferry_wire::log::{Move, Record};
+use ferry_wire::{Epoch, Owner, Time};
 
 use crate::coordinator::plan::MOVE_SLOTS;
 use crate::coordinator::state::ClusterState;
@@ -20,44 +23,96 @@ use crate::timing::Timing;
 pub const MOVE_FLOWS: u64 = 64_000;
 /// Longer than a pre-copy takes as a rule, so that a move is granted in the round after its plan.
 const SHORTEST_ROUND: Duration = Duration::from_millis(64);
-/// A move may be slow for reasons of its own, and the others must go on.
-const LONGEST_ROUND: Duration = Duration::from_millis(200);
+/// A move may be slow for reasons of its own, and its hosts' others must go on.
+const LONGEST_STEP: Duration = Duration::from_millis(200);
 /// A plan is spread over no more rounds than this, however large the tier is.
 const MOST_ROUNDS: usize = 36;
 /// A plan that has no more slots than this has no rounds.
 const LEAST_SLOTS: usize = 2 * MOVE_SLOTS;
+/// A round begins as many slots as so many hosts may. With more, one stall of a next hop would abort much of the plan.
+const HOSTS_WORTH: usize = 2;
 
 pub struct Rounds {
-    /// A round plans no further move once its moves have this many slots.
-    pub slots_each: usize,
-    /// When the last round was, and the moves that it planned or granted.
-    last: Option<(Time, Vec<Epoch>)>,
+    /// A round plans no further move for a host once that host's moves have this many slots.
+    slots_each: usize,
+    last_at: Option<Time>,
+    /// The moves that have lately been planned or granted, and when.
+    steps: BTreeMap<Epoch, Time>,
 }
+
+/// What one round may still begin.
+pub struct Round<'a> {
+    pub cluster: &'a ClusterState,
+    /// The hosts that sit it out.
+    behind: BTreeSet<Host>,
+    slots_each: usize,
+    /// The slots that it has planned, in all and for each host.
+    slots: usize,
+    slots_of: BTreeMap<Host, usize>,
+}
+
+/// None for a worker that is no member.
+type Host = Option<IpAddr>;
 
 impl Rounds {
     /// For a plan that moves so many slots. One that `relieves` an overloaded worker has none, since packets are shed until it ends.
     pub fn new(slots: usize, relieves: bool, timing: &Timing) -> Option<Self> {
         let slots_each = slots.div_ceil(MOST_ROUNDS).max(LEAST_SLOTS);
-        (timing.is_large && slots > LEAST_SLOTS && !relieves).then_some(Self { slots_each, last: None })
+        let rounds = Self { slots_each, last_at: None, steps: BTreeMap::new() };
+        (timing.is_large && slots > LEAST_SLOTS && !relieves).then_some(rounds)
     }
 
-    /// Whether this batch may plan and grant moves. It has the next record of each move that is ready for one.
-    pub fn is_due(&self, now: Time, batch: &[Record], cluster: &ClusterState) -> bool {
-        let Some((at, moves)) = &self.last else { return true };
-        let is_ready = |epoch: &Epoch| {
-            !cluster.moves.contains_key(epoch) || batch.iter().any(|record| move_of(record) == Some(*epoch))
-        };
-        now - *at >= LONGEST_ROUND || now - *at >= SHORTEST_ROUND && moves.iter().all(is_ready)
+    /// The round that this batch may be. It has the next record of each move that is ready for one.
+    pub fn due<'a>(&self, now: Time, batch: &[Record], cluster: &'a ClusterState) -> Option<Round<'a>> {
+        if self.last_at.is_some_and(|at| now - at < SHORTEST_ROUND) {
+            return None;
+        }
+        let is_ready = |epoch| batch.iter().any(|record| move_of(record) == Some(epoch));
+        let unfinished =
+            self.steps.iter().filter(|&(&epoch, &at)| now - at < LONGEST_STEP && !is_ready(epoch));
+        let moves = unfinished.filter_map(|(epoch, _)| cluster.moves.get(epoch));
+        let behind = moves.flat_map(|open| hosts([open.of.source, open.of.destination], cluster)).collect();
+        Some(Round { behind, slots_each: self.slots_each, ..Round::unlimited(cluster) })
     }
 
     /// A batch that plans or grants a move is a round.
     pub fn follow(&mut self, now: Time, batch: &[Record]) {
+        self.steps.retain(|_, at| now - *at < LONGEST_STEP);
         let steps = batch.iter().filter(|it| matches!(it, Record::Planned(_) | Record::Granted { .. }));
-        let moves = Vec::from_iter(steps.filter_map(move_of));
-        if !moves.is_empty() {
-            self.last = Some((now, moves));
+        for epoch in steps.filter_map(move_of) {
+            self.steps.insert(epoch, now);
+            self.last_at = Some(now);
         }
     }
+}
+
+impl<'a> Round<'a> {
+    /// For a plan that has no rounds.
+    pub fn unlimited(cluster: &'a ClusterState) -> Self {
+        Self { cluster, behind: BTreeSet::new(), slots_each: usize::MAX, slots: 0, slots_of: BTreeMap::new() }
+    }
+
+    /// One host that is ready is enough, or two that are behind by turns would let the copy go stale.
+    pub fn may_grant(&self, of: &Move) -> bool {
+        hosts([of.source, of.destination], self.cluster).iter().any(|host| !self.behind.contains(host))
+    }
+
+    pub fn may_plan(&self, parties: [Owner; 2]) -> bool {
+        let has_room = |host| self.slots_of.get(host).is_none_or(|&slots| slots < self.slots_each);
+        self.slots / HOSTS_WORTH < self.slots_each
+            && hosts(parties, self.cluster).iter().all(|host| !self.behind.contains(host) && has_room(host))
+    }
+
+    pub fn note_plan(&mut self, of: &Move) {
+        self.slots += of.slots.len();
+        for host in BTreeSet::from(hosts([of.source, of.destination], self.cluster)) {
+            *self.slots_of.entry(host).or_default() += of.slots.len();
+        }
+    }
+}
+
+fn hosts(parties: [Owner; 2], cluster: &ClusterState) -> [Host; 2] {
+    parties.map(|worker| cluster.table.member(worker).map(|member| member.applicant.address.ip()))
 }
 
 fn move_of(record: &Record) -> Option<Epoch> {
