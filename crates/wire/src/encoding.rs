@@ -80,7 +80,34 @@ pub mod fixed {
 
     pub fn append<T: Serialize>(value: &T, out: &mut Vec<u8>) {
         out.push(ENCODING);
-        *out = postcard::to_extend(value, std::mem::take(out)).expect("our own types always serialize");
+        postcard::serialize_with_flavor(value, Appending(out)).expect("our own types always serialize");
+    }
+
+    /// Postcard's own writers call `memmove` for each integer, and a table has tens of thousands.
+    struct Appending<'a>(&'a mut Vec<u8>);
+
+    impl postcard::ser_flavors::Flavor for Appending<'_> {
+        type Output = ();
+
+        #[inline]
+        fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+            self.0.push(byte);
+            Ok(())
+        }
+
+        #[inline]
+        fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+            match *bytes {
+                [only] => self.0.push(only),
+                [low, high] => self.0.extend_from_slice(&[low, high]),
+                _ => self.0.extend_from_slice(bytes),
+            }
+            Ok(())
+        }
+
+        fn finalize(self) -> postcard::Result<()> {
+            Ok(())
+        }
     }
 
     /// Ignores any bytes that follow the value.
@@ -130,6 +157,13 @@ mod tests {
         let old = encode(&Old::Load { flows: 9 });
         assert_eq!(decode::<New>(&old).unwrap(), New::Load { tenants: vec![], flows: 9 });
         assert!(decode::<Old>(&encode(&New::Idle)).unwrap_err().to_string().contains("Idle"));
+    }
+
+    #[test]
+    fn a_fixed_layout_is_postcards_own() {
+        let value =
+            (Vec::from_iter((0..64).map(|bits| 1_u64 << bits)), ["", "a", "ab", "abc"], Some(-1.5_f32));
+        assert_eq!(fixed::encode(&value)[1..], postcard::to_extend(&value, Vec::new()).unwrap());
     }
 
     #[test]

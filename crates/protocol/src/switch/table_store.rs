@@ -20,8 +20,10 @@ const MOVES_SETTLE: Duration = Duration::from_secs(1);
 /// Each switch waits this much longer than the one before it. A large table takes milliseconds to encode, and hundreds of
 /// switches may share a host and a disk.
 const STAGGER: Duration = Duration::from_millis(8);
-/// Any other write is urgent, so a large tier spreads those only over one [`GAP`], in so many steps.
+/// Any other write is urgent, so a large tier spreads those over no more than so many steps of this length. A write takes
+/// about that much processor time, so those of all a host's switches take about one core.
 const URGENT_STEPS: u16 = 200;
+const URGENT_STEP: Duration = Duration::from_micros(1250);
 
 /// What a file has. None is a file that nothing can be recovered from.
 type Contents = Option<(Identity, Incarnation, Version)>;
@@ -64,7 +66,7 @@ impl TableStore {
         } else {
             let step = if Timing::new(table).is_large { id.0 % URGENT_STEPS } else { 0 };
             self.urgent = table.version;
-            self.urgent_due_at.get_or_insert(now + GAP * step.into() / URGENT_STEPS.into());
+            self.urgent_due_at.get_or_insert(now + URGENT_STEP * step.into());
         }
     }
 
@@ -135,7 +137,7 @@ mod tests {
         config.switches = 200;
         let (old, at) = (RoutingTable::new(0, config), |ms| Time::ZERO + Duration::from_millis(ms));
         let new = RoutingTable { version: old.version + 1, ..old.clone() };
-        let due = [2, 100, 198].map(|id| {
+        let due = [4, 100, 196].map(|id| {
             let file =
                 TableFile { table: old.clone(), incarnation: Incarnation::default(), was_leaving: false };
             let (mut store, mut out) = (TableStore::new(Some(&file)), Outbox::default());
@@ -147,6 +149,6 @@ mod tests {
             assert_eq!(out.saves.len(), 1);
             due
         });
-        assert_eq!(due, [1, 50, 99].map(at));
+        assert_eq!(due, [5, 125, 245].map(at));
     }
 }

@@ -33,6 +33,8 @@ pub struct Housekeeping {
     measure_at: Time,
     report_at: Time,
     shrink_at: Time,
+    /// Whether this turn is to end with a review of the watermark.
+    owes_review: bool,
     /// Whether some switch was silent at the last report.
     misses_a_switch: bool,
     /// When the leader asked for the load, by its own clock, until it has been told.
@@ -58,8 +60,25 @@ impl Worker {
 }
 
 impl Handler<'_> {
+    /// A review goes over all the switches. A large tier's renewals come by the dozen, and while a node is dead or the host is
+    /// behind, each calls for one. So there they share one at the end of the turn.
+    pub fn review_watermark_soon(&mut self) {
+        self.state.housekeeping.owes_review = true;
+        if !self.state.timing.is_large {
+            self.review_watermark_if_owed();
+        }
+    }
+
+    fn review_watermark_if_owed(&mut self) {
+        let State { housekeeping, watermark, timing, directory, .. } = &mut *self.state;
+        if std::mem::take(&mut housekeeping.owes_review) {
+            watermark.review(self.now, timing, directory);
+        }
+    }
+
     /// Does those that are due, and returns when to look again.
     pub fn do_housekeeping(&mut self, out: &mut Outbox) -> Time {
+        self.review_watermark_if_owed();
         if self.now >= self.state.housekeeping.tick_at.max(self.state.housekeeping.not_before) {
             self.count_tenants();
         }
