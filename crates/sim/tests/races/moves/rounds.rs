@@ -106,6 +106,19 @@ fn a_round_waits_for_the_moves_of_the_last() {
 }
 
 #[test]
+fn the_gap_between_rounds_follows_the_time_that_the_host_has_to_spare() {
+    for (spare, gap) in [(Some(0.5), 32), (Some(0.16), 50), (None, 64), (Some(0.09), 120), (Some(0.0), 200)] {
+        let mut script = tier(25);
+        script.world.host_spare = spare;
+        assert_eq!(script.skip(ms(300)).begin(Goal::Scale(8)).wait(s(3)).outcome(), Some(Outcome::Complete));
+        let rounds = Vec::from_iter(moments(&script, &["log: planned"]).into_keys());
+        let is_after_gap = |&a: &Time, &b: &Time| (ms(gap - 3)..ms(gap + 16)).contains(&(b - a));
+        assert!(rounds[..5].is_sorted_by(is_after_gap), "with {spare:?} to spare: {rounds:?}");
+        script.end();
+    }
+}
+
+#[test]
 fn but_not_for_long_if_one_is_stuck() {
     let mut script = tier(50);
     let spares = [4, 5, 6, 7].map(worker);

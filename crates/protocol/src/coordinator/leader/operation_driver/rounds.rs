@@ -6,6 +6,7 @@
 //!
 //! A host sits rounds out while a step that it has begun is unfinished. Steps take longer as it runs out of time, so a host
 //! that has none to spare moves its slots more slowly, and its packets are not delayed for them. The other hosts go on.
+//! Where a scheduler measures a host's idle time, the gap between its rounds follows that too, so that they take about half of it.
 //! Workers are taken to share a host if they share an IP address.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,6 +16,7 @@ use std::time::Duration;
 use ferry_wire::log::{Move, Record};
 use ferry_wire::{Epoch, Owner, Time};
 
+use crate::coordinator::detector::FailureDetector;
 use crate::coordinator::plan::MOVE_SLOTS;
 use crate::coordinator::state::ClusterState;
 use crate::timing::Timing;
@@ -22,7 +24,13 @@ use crate::timing::Timing;
 /// Each move costs every switch the same, whatever its size, so those of a round are large.
 pub const MOVE_FLOWS: u64 = 64_000;
 /// Longer than a pre-copy takes as a rule, so that a move is granted in the round after its plan.
-const SHORTEST_ROUND: Duration = Duration::from_millis(64);
+const USUAL_GAP: Duration = Duration::from_millis(64);
+/// On a host with ample time to spare. A pre-copy and its commit take about as long there.
+const SHORTEST_GAP: Duration = Duration::from_millis(32);
+/// Rounds leave this share of a host's time to bursts of packets,
+const KEPT_SPARE: f32 = 0.04;
+/// and beyond that, each leaves all its cores idle for this long. A round of a large plan takes about as much from 32 cores.
+const IDLE_EACH_ROUND: Duration = Duration::from_millis(6);
 /// A move may be slow for reasons of its own, and its hosts' others must go on.
 const LONGEST_STEP: Duration = Duration::from_millis(200);
 /// A plan is spread over no more rounds than this, however large the tier is.
@@ -35,9 +43,12 @@ const HOSTS_WORTH: usize = 2;
 pub struct Rounds {
     /// A round plans no further move for a host once that host's moves have this many slots.
     slots_each: usize,
-    last_at: Option<Time>,
+    /// When each host last took part in one.
+    last_at: BTreeMap<Host, Time>,
     /// The moves that have lately been planned or granted, and when.
     steps: BTreeMap<Epoch, Time>,
+    /// When the next may become due with no news of a move.
+    pub wake_at: Time,
 }
 
 /// What one round may still begin.
@@ -58,32 +69,71 @@ impl Rounds {
     /// For a plan that moves so many slots. One that `relieves` an overloaded worker has none, since packets are shed until it ends.
     pub fn new(slots: usize, relieves: bool, timing: &Timing) -> Option<Self> {
         let slots_each = slots.div_ceil(MOST_ROUNDS).max(LEAST_SLOTS);
-        let rounds = Self { slots_each, last_at: None, steps: BTreeMap::new() };
+        let rounds =
+            Self { slots_each, last_at: BTreeMap::new(), steps: BTreeMap::new(), wake_at: Time::NEVER };
         (timing.is_large && slots > LEAST_SLOTS && !relieves).then_some(rounds)
     }
 
     /// The round that this batch may be. It has the next record of each move that is ready for one.
-    pub fn due<'a>(&self, now: Time, batch: &[Record], cluster: &'a ClusterState) -> Option<Round<'a>> {
-        if self.last_at.is_some_and(|at| now - at < SHORTEST_ROUND) {
+    pub fn due<'a>(
+        &self,
+        now: Time,
+        batch: &[Record],
+        cluster: &'a ClusterState,
+        detector: &FailureDetector,
+    ) -> Option<Round<'a>> {
+        let (due_at, rests) = self.rests(now, detector);
+        if now < due_at {
             return None;
         }
         let is_ready = |epoch| batch.iter().any(|record| move_of(record) == Some(epoch));
         let unfinished =
             self.steps.iter().filter(|&(&epoch, &at)| now - at < LONGEST_STEP && !is_ready(epoch));
         let moves = unfinished.filter_map(|(epoch, _)| cluster.moves.get(epoch));
-        let behind = moves.flat_map(|open| hosts([open.of.source, open.of.destination], cluster)).collect();
+        let busy = moves.flat_map(|open| hosts([open.of.source, open.of.destination], cluster));
+        let behind = rests.into_keys().chain(busy).collect();
         Some(Round { behind, slots_each: self.slots_each, ..Round::unlimited(cluster) })
     }
 
-    /// A batch that plans or grants a move is a round.
-    pub fn follow(&mut self, now: Time, batch: &[Record]) {
-        self.steps.retain(|_, at| now - *at < LONGEST_STEP);
-        let steps = batch.iter().filter(|it| matches!(it, Record::Planned(_) | Record::Granted { .. }));
-        for epoch in steps.filter_map(move_of) {
-            self.steps.insert(epoch, now);
-            self.last_at = Some(now);
-        }
+    /// When the next round may be at the soonest, and until when each host that is between two of its own sits them out.
+    fn rests(&self, now: Time, detector: &FailureDetector) -> (Time, BTreeMap<Host, Time>) {
+        let gaps =
+            BTreeMap::from_iter(detector.spare_time.hosts(now).map(|(host, it)| (Some(host), gap(it))));
+        let shortest = gaps.values().copied().fold(USUAL_GAP, Duration::min);
+        let due_at = self.last_at.values().max().map_or(Time::ZERO, |&at| at + shortest);
+        let rests =
+            self.last_at.iter().map(|(&host, &at)| (host, at + *gaps.get(&host).unwrap_or(&USUAL_GAP)));
+        (due_at, rests.filter(|&(_, until)| now < until).collect())
     }
+
+    /// A batch that plans or grants a move is a round.
+    pub fn follow(
+        &mut self,
+        now: Time,
+        batch: &[Record],
+        cluster: &ClusterState,
+        detector: &FailureDetector,
+    ) {
+        self.steps.retain(|_, at| now - *at < LONGEST_STEP);
+        for record in batch {
+            let of = match record {
+                Record::Planned(of) => of,
+                Record::Granted { epoch } => &cluster.moves[epoch].of,
+                _ => continue,
+            };
+            self.steps.insert(of.epoch, now);
+            self.last_at.extend(hosts([of.source, of.destination], cluster).map(|host| (host, now)));
+        }
+        let (due_at, rests) = self.rests(now, detector);
+        self.wake_at =
+            Some(due_at).filter(|&at| now < at).or(rests.into_values().min()).unwrap_or(Time::NEVER);
+    }
+}
+
+/// The time between two rounds on a host whose cores are idle for this share of their time, with the rounds going on.
+fn gap(spare: f32) -> Duration {
+    let seconds = IDLE_EACH_ROUND.as_secs_f32() / (spare - KEPT_SPARE).max(f32::EPSILON);
+    Duration::from_secs_f32(seconds).clamp(SHORTEST_GAP, LONGEST_STEP)
 }
 
 impl<'a> Round<'a> {
