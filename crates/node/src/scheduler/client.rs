@@ -11,14 +11,12 @@ use nix::unistd::gettid;
 use socket2::{Domain, Socket, Type};
 use tracing::{info, warn};
 
-use super::page::{LONGEST_WAIT_FOR_CALL, Page, Turn};
+use super::page::{LONGEST_TURN, Page, Turn};
 use crate::cores::{Cores, THIS_THREAD};
 use crate::sys::{self, shared};
 
 /// How often it looks whether the scheduler has gone, or come back.
 const CHECK_EVERY: Duration = Duration::from_millis(250);
-/// A turn that is not over by then has most likely lost its core, so the thread counts as due again.
-const LONGEST_TURN: Duration = Duration::from_millis(4);
 /// A thread that has waited in vain so many times in a row goes by its own timer until the next check.
 const MOST_MISSED_CALLS: u8 = 2;
 const MOST_SOURCES: usize = 3;
@@ -31,6 +29,7 @@ pub struct Client {
     joined: Option<Joined>,
     check_at: Time,
     missed_calls: u8,
+    goes_first: bool,
 }
 
 struct Joined {
@@ -53,12 +52,18 @@ impl Client {
             joined: joined.ok(),
             check_at: sys::now() + CHECK_EVERY,
             missed_calls: 0,
+            goes_first: false,
         })
+    }
+
+    /// Has the thread's turns pass those of others. That is for one which needs most of a core, and so cannot make up for a wait.
+    pub fn go_first(&mut self) {
+        self.goes_first = true;
     }
 
     /// The thread is about to sleep on a timer of its own, and wants a core by `due`. That is never, if it has no traffic.
     pub fn sleep_until(&self, due: Time) {
-        self.joined.iter().for_each(|it| it.page.set_turn(Turn::new(due, sys::current_core())));
+        self.joined.iter().for_each(|it| it.page.set_turn(Turn::new(due, sys::current_core()), sys::now()));
     }
 
     /// For a thread that has traffic. Sleeps until one of `sources` can be read, and says which, or until a core is free after `due`.
@@ -75,21 +80,26 @@ impl Client {
             return sys::wait(sources, due - sys::now());
         };
         // The scheduler cannot see that a socket has woken a thread, so none may seem to sleep for long.
-        let due = due.min(sys::now() + page.tick());
-        page.set_turn(Turn::new(due, sys::current_core()).awaiting_call(true));
+        let now = sys::now();
+        let due = due.min(now + page.tick());
+        page.set_turn(
+            Turn::new(due, sys::current_core()).awaiting_call(true).going_first(self.goes_first),
+            now,
+        );
         let mut all = [None; MOST_SOURCES + 1];
         all[..N].copy_from_slice(&sources);
         all[N] = Some(bell.as_fd());
         loop {
-            let ready = sys::wait(all, due + LONGEST_WAIT_FOR_CALL - sys::now());
+            let ready = sys::wait(all, page.gives_up_at(due) - sys::now());
             let (is_called, now) = (ready[N] && bell.read().is_ok(), sys::now());
+            let has_given_up = !is_called && now >= page.gives_up_at(due);
             if is_called {
                 self.missed_calls = 0;
-            } else if now >= due + LONGEST_WAIT_FOR_CALL {
+            } else if has_given_up {
                 self.missed_calls += 1;
             }
             // A call may be left over from the last sleep.
-            if now >= due || ready[..N].contains(&true) {
+            if is_called && now >= due || has_given_up || ready[..N].contains(&true) {
                 return std::array::from_fn(|source| ready[source]);
             }
         }
@@ -115,9 +125,14 @@ impl Client {
         }
         // The turn of a thread with no traffic keeps no core polling.
         if page.turn().due() < Turn::NONE.due() {
-            page.set_turn(Turn::new(now + LONGEST_TURN, sys::current_core()));
+            page.set_turn(Turn::new(now + LONGEST_TURN, sys::current_core()).under_way(), now);
         }
         page.tick()
+    }
+
+    /// The share of the host's time that has lately been idle. None if no scheduler has measured it.
+    pub fn spare(&self) -> Option<f32> {
+        self.joined.as_ref().filter(|it| it.lapsed_pin.is_none())?.page.spare()
     }
 
     fn check(&mut self) {

@@ -6,7 +6,8 @@
 //! and from that chooses the host's [tick](ferry_protocol::Machine::handle_host_tick).
 //!
 //! While there is a tick, a thread does not wake when its turn is due. It waits to be **called** by the next core that is free.
-//! So all the cores share one queue, in which the earliest turn goes first, and a thread that is interrupted has no rivals for its core.
+//! So all the cores share one queue, in which the earliest turn goes first. A core is not free while a turn is under way on it,
+//! even if the kernel lets the scheduler run there. So a thread that is interrupted has no rivals for its core.
 //!
 //! | file | job |
 //! | --- | --- |
@@ -41,7 +42,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 use tracing::info;
 
 pub use self::client::Client;
-use self::page::{Page, Turn};
+use self::page::{LONGEST_TURN, Page, Turn};
 use self::queues::{LATE, Look};
 use self::registry::Registry;
 use crate::cores::{Cores, THIS_THREAD};
@@ -81,9 +82,18 @@ pub struct Scheduler(Arc<Common>);
 
 struct Common {
     cores: Cores,
-    /// For each of those, the processor time that it has spent looking for work.
-    polled_ns: Vec<AtomicU64>,
+    /// For each of those.
+    idleness: Vec<Idleness>,
     is_stopped: AtomicBool,
+}
+
+#[derive(Default)]
+#[repr(align(64))] // So that no two share a cache line.
+struct Idleness {
+    /// The processor time that the core has spent looking for work.
+    polled_ns: AtomicU64,
+    /// When it was last free.
+    free_at_ns: AtomicU64,
 }
 
 /// A packet thread, as the scheduler knows it.
@@ -92,8 +102,10 @@ struct Member {
     page: Page,
     /// An `eventfd` that the thread sleeps on. It never blocks.
     bell: File,
-    /// A [`Turn`]: where the scheduler last put it, and until when it is left alone. Its page shows that only once it has run.
+    /// A [`Turn`]: when and where the scheduler last put it. Its page shows that only once it has run.
     placed: AtomicU64,
+    /// When another thread was last seen to have taken its core.
+    interrupted_ns: AtomicU64,
 }
 
 #[derive(Default)]
@@ -110,8 +122,8 @@ impl Scheduler {
         let listener = Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None)?;
         listener.bind(&address(name)?).with_context(|| format!("--name: is `{name}` running already?"))?;
         listener.listen(BACKLOG)?;
-        let polled_ns = cores.list().iter().map(|_| 0.into()).collect();
-        let scheduler = Self(Arc::new(Common { cores: cores.clone(), polled_ns, is_stopped: false.into() }));
+        let idleness = cores.list().iter().map(|_| Idleness::default()).collect();
+        let scheduler = Self(Arc::new(Common { cores: cores.clone(), idleness, is_stopped: false.into() }));
         let mut pollers = Vec::new();
         for position in 0..cores.list().len() {
             let ((sender, lists), (started, has_started)) = (mpsc::channel(), mpsc::channel());
@@ -142,34 +154,34 @@ impl Drop for Scheduler {
 
 impl Common {
     fn polled(&self) -> Duration {
-        Duration::from_nanos(self.polled_ns.iter().map(|it| it.load(Relaxed)).sum())
+        Duration::from_nanos(self.idleness.iter().map(|it| it.polled_ns.load(Relaxed)).sum())
+    }
+
+    /// Whether a third of the cores have lately been free to take a thread.
+    fn is_queue_moving(&self, now: Time) -> bool {
+        let was_free = |it: &&Idleness| now - Time::from_nanos(it.free_at_ns.load(Relaxed)) < LONGEST_TURN;
+        3 * self.idleness.iter().filter(was_free).count() >= self.idleness.len()
     }
 
     /// Runs only when its core has nothing else to do, so it shares no lock with any other thread.
     fn poll_when_idle(&self, position: usize, lists: &Receiver<Arc<Members>>) {
         sys::run_only_when_idle();
         let (core, mut members) = (self.cores.list()[position], Arc::<Members>::default());
-        // The member that has just had this core, and the processor time since which the core has had nothing to do.
-        let (mut called, mut idle_from) = (None, None);
+        // The processor time since which the core has had nothing to do.
+        let (idleness, mut idle_from) = (&self.idleness[position], None);
         while !self.is_stopped.load(Relaxed) {
-            let now = sys::now();
-            called.take().into_iter().for_each(|index| _ = members.look_at(index, now));
             members = lists.try_iter().last().unwrap_or(members);
+            let now = members.await_free(core, sys::now, thread::yield_now);
+            idleness.free_at_ns.store(now.as_nanos(), Relaxed);
             match queues::next_for(members.turns(), core, now) {
                 Look::Overdue(index, turn) => {
-                    let said = members.all[index].page.turn();
                     if members.give(core, index, turn, now) {
-                        // As a rule it has had its turn by now. If not, a second thread would only queue behind it.
-                        while members.all[index].page.turn() == said && sys::now() < now + LATE {
-                            thread::yield_now();
-                        }
-                        (called, idle_from) = (Some(index), None);
+                        idle_from = None;
                     }
                     continue;
                 }
                 Look::Nothing => {
                     idle_from.get_or_insert_with(sys::cpu_time);
-                    members.look_at_those_on(core, now);
                     while sys::now() < now + LOOK_EVERY {
                         (0..64).for_each(|_| std::hint::spin_loop());
                     }
@@ -178,7 +190,7 @@ impl Common {
             }
             let cpu = sys::cpu_time();
             let polled = cpu - idle_from.replace(cpu).unwrap_or(cpu);
-            self.polled_ns[position].fetch_add(polled.as_nanos() as u64, Relaxed);
+            idleness.polled_ns.fetch_add(polled.as_nanos() as u64, Relaxed);
             thread::yield_now();
         }
     }
@@ -203,10 +215,24 @@ impl Members {
         turn
     }
 
-    /// A socket may have woken one of them, which then chose another time for its next turn.
-    fn look_at_those_on(&self, core: usize, now: Time) {
-        let here = self.turns().enumerate().filter(|(_, turn)| turn.core() == core);
-        here.for_each(|(index, _)| _ = self.look_at(index, now));
+    /// Gives way until no turn is under way on this core, and returns the time.
+    ///
+    /// The kernel gives even the lowest priority a share, so to be running does not show that the core is free. A thread that
+    /// was called now would take the core from one that had only been interrupted, and so would the next, for tens of milliseconds.
+    /// But a thread that does not take the core when it is offered for [`LATE`] is blocked or stopped.
+    fn await_free(&self, core: usize, clock: impl Fn() -> Time, mut give_way: impl FnMut()) -> Time {
+        let (mut now, mut alone_for) = (clock(), Duration::ZERO);
+        loop {
+            // A socket may have woken any of them.
+            let here = self.turns().enumerate().filter(|(_, turn)| turn.core() == core);
+            let under_way = here.filter(|&(index, _)| self.look_at(index, now).is_under_way_on(core)).count();
+            if under_way == 0 || alone_for >= LATE {
+                return now;
+            }
+            give_way();
+            let before = std::mem::replace(&mut now, clock());
+            alone_for = if now - before < LOOK_EVERY { alone_for + (now - before) } else { Duration::ZERO };
+        }
     }
 
     /// Has a member run on this core. False if its turn is no longer the one `seen`.
@@ -225,18 +251,36 @@ impl Members {
 }
 
 impl Member {
-    fn turn(&self, now: Time) -> Turn {
-        let said = self.page.turn();
-        let counts = now - said.due() < HORIZON && said.due() - now < HORIZON;
-        let latest = said.max(Turn::from_word(self.placed.load(Relaxed)));
-        if counts && latest != Turn::NONE { latest.awaiting_call(said.awaits_call()) } else { Turn::NONE }
+    fn new(thread: Pid, page: Page, bell: File) -> Self {
+        Self { thread, page, bell, placed: 0.into(), interrupted_ns: 0.into() }
     }
 
-    /// Keeps the other cores off it for a while. To move a thread whose core stands still, one must wait for that core. So the
-    /// while grows with the thread's lateness, or soon all would be waiting.
+    /// What its page says, unless the scheduler has learnt more since that was written.
+    fn turn(&self, now: Time) -> Turn {
+        let (said, posted_at) = (self.page.turn(), self.page.posted_at());
+        let placed = Turn::from_word(self.placed.load(Relaxed));
+        if placed == Turn::NONE || now - said.due() >= HORIZON || said.due() - now >= HORIZON {
+            return Turn::NONE;
+        }
+        let interrupted_at = Time::from_nanos(self.interrupted_ns.load(Relaxed));
+        let is_placed = placed.due() > posted_at;
+        let (due, core) = if interrupted_at > posted_at.max(placed.due()) && said.is_under_way() {
+            (interrupted_at, if is_placed { placed.core() } else { said.core() })
+        } else if is_placed {
+            // To move a thread whose core stands still, one must wait for that core. So the time for which it is left alone
+            // grows with its lateness, or soon all cores would be waiting.
+            let least = if said.is_under_way() { LONGEST_TURN } else { SETTLES_IN };
+            (placed.due() + least.max((placed.due() - said.due()) / 2), placed.core())
+        } else {
+            return said;
+        };
+        Turn::new(due, core).under_way().awaiting_call(said.awaits_call())
+    }
+
+    /// Keeps the other cores off it for a while.
     fn claim(&self, core: usize, seen: Turn, now: Time) -> bool {
-        let settles_in = SETTLES_IN.max((now - self.page.turn().due()) / 2);
-        let (before, placed) = (self.placed.load(Relaxed), Turn::new(now + settles_in, core).word());
+        let at = now.max(self.page.posted_at() + Duration::from_micros(1));
+        let (before, placed) = (self.placed.load(Relaxed), Turn::new(at, core).word());
         self.turn(now) == seen && self.placed.compare_exchange(before, placed, Relaxed, Relaxed).is_ok()
     }
 }

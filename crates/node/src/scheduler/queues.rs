@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ferry_wire::Time;
 
-use super::page::{LONGEST_WAIT_FOR_CALL, Turn};
+use super::page::{LONGEST_TURN, LONGEST_WAIT_FOR_CALL, Turn};
 
 /// A thread leaves a warm cache behind, so an idle core takes it only once it is this late.
 pub const LATE: Duration = Duration::from_micros(200);
@@ -21,28 +21,35 @@ pub enum Look {
     NoTraffic,
 }
 
-/// What an idle core should do. It takes the thread that has waited longest, and prefers its own by [`LATE`].
+/// What an idle core should do. It takes the thread that has waited longest, and prefers its own by [`LATE`]. But one that
+/// [goes first](Turn::goes_first) passes those as soon as it is due.
 pub fn next_for(turns: impl Iterator<Item = Turn>, core: usize, now: Time) -> Look {
-    let (mut oldest, mut is_taken) = ((Turn::NONE, 0), false);
-    let mut oldest_own = oldest;
-    for (index, turn) in turns.enumerate() {
-        if turn.core() != core {
-            oldest = oldest.min((turn, index));
-        } else if turn.awaits_call() {
-            oldest_own = oldest_own.min((turn, index));
-        } else {
-            // Its timer is about to wake it here.
-            is_taken |= turn.due() <= now + SOON;
-            oldest = oldest.min((turn, index));
-        }
+    let (mut best, mut is_taken) = (None, false);
+    for (index, turn) in turns.enumerate().filter(|&(_, turn)| turn != Turn::NONE) {
+        let is_own = turn.core() == core;
+        // Its timer is about to wake it here.
+        is_taken |= is_own && !turn.awaits_call() && !turn.is_under_way() && turn.due() <= now + SOON;
+        let at = match (is_own, turn.awaits_call()) {
+            (true, true) => turn.due(),
+            (true, false) => Time::NEVER,
+            (false, _) => turn.due() + if turn.goes_first() { LATE / 4 } else { LATE },
+        };
+        let rank = (!(turn.goes_first() && at <= now), at, index, turn);
+        best = best.filter(|best| *best < rank).or(Some(rank));
     }
-    let (here_at, elsewhere_at) = (oldest_own.0.due(), oldest.0.due() + LATE);
-    let (turn, index) = if here_at <= elsewhere_at { oldest_own } else { oldest };
-    match turn {
-        Turn::NONE => Look::NoTraffic,
-        _ if is_taken || now < here_at.min(elsewhere_at) => Look::Nothing,
-        _ => Look::Overdue(index, turn),
+    match best {
+        None => Look::NoTraffic,
+        Some((_, at, ..)) if is_taken || now < at => Look::Nothing,
+        Some((_, _, index, turn)) => Look::Overdue(index, turn),
     }
+}
+
+/// The positions of threads that were in the middle of a turn when another began one on their core, over [`LATE`] ago.
+pub fn interrupted(turns: impl Iterator<Item = Turn>, now: Time) -> Vec<usize> {
+    let under_way = turns.enumerate().filter(|(_, turn)| turn.is_under_way() && !turn.awaits_call());
+    let mut settled = Vec::from_iter(under_way.filter(|(_, turn)| turn.due() + LATE < now + LONGEST_TURN));
+    settled.sort_by_key(|&(_, turn)| (turn.core(), turn));
+    settled.windows(2).filter(|pair| pair[0].1.core() == pair[1].1.core()).map(|pair| pair[0].0).collect()
 }
 
 /// For each core, the thread that has waited for it longest.
@@ -57,21 +64,22 @@ impl Queues {
         Self { cores: cores.into(), oldest: vec![None; cores.iter().max().map_or(0, |last| last + 1)] }
     }
 
-    /// True if any thread has traffic.
-    pub fn count(&mut self, turns: impl Iterator<Item = Turn>, now: Time) -> bool {
-        let mut has_traffic = false;
+    /// Returns how many threads have traffic. While cores are often free, and so the queue `is_moving`, they take the late
+    /// threads themselves. One that was put on a busy core would only halve the speed of another.
+    pub fn count(&mut self, turns: impl Iterator<Item = Turn>, now: Time, is_moving: bool) -> usize {
+        let mut with_traffic = 0;
         self.cores.iter().for_each(|&core| self.oldest[core] = Some((Turn::new(now, core), usize::MAX)));
         for (index, turn) in turns.enumerate().filter(|&(_, turn)| turn != Turn::NONE) {
-            has_traffic = true;
+            with_traffic += 1;
             // The next core that is free will call it.
-            if turn.awaits_call() && now < turn.due() + LONGEST_WAIT_FOR_CALL {
+            if is_moving || turn.awaits_call() && now < turn.due() + LONGEST_WAIT_FOR_CALL {
                 continue;
             }
             if let Some(Some(oldest)) = self.oldest.get_mut(turn.core()) {
                 *oldest = (turn, index).min(*oldest);
             }
         }
-        has_traffic
+        with_traffic
     }
 
     /// A thread to move, its turn, and the core for it. Each core takes part in one move for each count.
@@ -123,20 +131,44 @@ mod tests {
     }
 
     #[test]
+    fn a_thread_that_goes_first_or_has_lost_its_core_passes_the_queue_once_it_is_due() {
+        for mark in [|turn: Turn| turn.awaiting_call(true).going_first(true), Turn::under_way] {
+            let called = |late_us| {
+                let waiting = turns(&[(0, 3000)]).map(|it| it.awaiting_call(true));
+                match next_for(waiting.chain(turns(&[(1, late_us)]).map(mark)), 0, NOW) {
+                    Look::Overdue(index, _) => Some(index),
+                    Look::Nothing | Look::NoTraffic => None,
+                }
+            };
+            assert_eq!([-100, 100].map(called), [Some(0), Some(1)]);
+        }
+    }
+
+    #[test]
+    fn of_two_turns_on_one_core_the_older_is_interrupted_unless_the_other_has_only_just_begun() {
+        let began = [(1, 500), (2, 900), (1, 2000), (3, 2000), (3, 100)].map(|(core, us)| (core, us - 4000));
+        let asleep = turns(&[(2, 700)]);
+        assert_eq!(interrupted(turns(&began).map(Turn::under_way).chain(asleep), NOW), [2]);
+    }
+
+    #[test]
     fn a_thread_that_awaits_a_call_is_put_on_a_busy_core_only_once_it_has_given_up() {
-        let is_moved = |late_us| {
+        let is_moved = |(late_us, is_moving)| {
             let mut queues = Queues::new(&[1, 2]);
-            assert!(queues.count(turns(&[(1, late_us)]).map(|it| it.awaiting_call(true)), NOW));
+            assert_eq!(
+                queues.count(turns(&[(1, late_us)]).map(|it| it.awaiting_call(true)), NOW, is_moving),
+                1
+            );
             queues.even_out().is_some()
         };
-        assert_eq!([7000, 9000].map(is_moved), [false, true]);
+        assert_eq!([(7000, false), (9000, false), (9000, true)].map(is_moved), [false, true, false]);
     }
 
     #[test]
     fn busy_cores_are_evened_out_only_if_they_differ_by_much_and_only_among_those_given() {
         let moves = |threads| {
             let mut queues = Queues::new(&[1, 2, 3]);
-            assert!(queues.count(turns(threads), NOW));
+            assert_eq!(queues.count(turns(threads), NOW, false), threads.len());
             Vec::from_iter(std::iter::from_fn(|| queues.even_out()).map(|(index, _, core)| (index, core)))
         };
         assert_eq!(moves(&[(1, 8000), (1, 9000), (2, 7000), (3, 1000)]), [(1, 3)]);

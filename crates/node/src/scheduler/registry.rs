@@ -10,6 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use ferry_wire::Time;
 use nix::fcntl::{FcntlArg, OFlag, fcntl};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use nix::sys::socket::{getsockopt, sockopt};
@@ -17,8 +18,8 @@ use nix::unistd::Pid;
 use socket2::Socket;
 use tracing::debug;
 
-use super::page::{PIN_LASTS, Page, Turn};
-use super::queues::Queues;
+use super::page::{LONGEST_WAIT_FOR_CALL, PIN_LASTS, Page, Turn};
+use super::queues::{Queues, interrupted};
 use super::tick::Tick;
 use super::{Common, Member, Members, REST, check_user};
 use crate::cores::Cores;
@@ -72,15 +73,27 @@ impl Registry {
             let now = sys::now();
             if now >= renew_at {
                 renew_at = now + PIN_LASTS / 8;
-                members.all.iter().for_each(|member| member.page.renew_pin(now));
+                for member in &members.all {
+                    member.page.renew_pin(now);
+                    member.page.set_spare(tick.spare());
+                }
             }
-            let has_traffic =
-                queues.count((0..members.all.len()).map(|index| members.look_at(index, now)), now);
+            let is_moving = !before.is_zero() && self.common.is_queue_moving(now);
+            let turns = (0..members.all.len()).map(|index| members.look_at(index, now));
+            let with_traffic = queues.count(turns, now, is_moving);
+            if is_moving {
+                keep_to_queue(&members, now);
+            }
             while let Some((index, turn, core)) = queues.even_out() {
                 members.give(core, index, turn, now);
             }
             let cores = self.common.cores.list().len() as u32;
-            tick.measure(now, has_traffic.then(|| self.common.polled() / cores));
+            let has_traffic = with_traffic > 0;
+            tick.measure(
+                now,
+                has_traffic.then(|| self.common.polled() / cores),
+                with_traffic as f32 / cores as f32,
+            );
             if has_changed || tick.length() != before {
                 members.all.iter().for_each(|member| member.page.set_tick(tick.length()));
             }
@@ -131,6 +144,19 @@ impl Registry {
     }
 }
 
+/// Sees that no thread need share a core: those that wait go on waiting, and those that have lost their cores join the queue.
+fn keep_to_queue(members: &Members, now: Time) {
+    for (member, turn) in members.all.iter().zip(members.turns()) {
+        if turn.awaits_call() && now - turn.due() > LONGEST_WAIT_FOR_CALL / 2 {
+            member.page.note_moving_queue(now);
+        }
+    }
+    for index in interrupted(members.turns(), now) {
+        members.all[index].interrupted_ns.store(now.as_nanos(), Relaxed);
+        members.look_at(index, now);
+    }
+}
+
 /// A process may hand over only a thread of its own.
 fn join(socket: &Socket, core: &Cores) -> Result<Arc<Member>> {
     let (bytes, files) = shared::receive_files(socket.as_fd())?;
@@ -142,5 +168,5 @@ fn join(socket: &Socket, core: &Cores) -> Result<Arc<Member>> {
     fcntl(&bell, FcntlArg::F_SETFL(OFlag::O_NONBLOCK))?;
     page.renew_pin(sys::now());
     core.confine(thread)?;
-    Ok(Arc::new(Member { thread, page, bell: bell.into(), placed: 0.into() }))
+    Ok(Arc::new(Member::new(thread, page, bell.into())))
 }

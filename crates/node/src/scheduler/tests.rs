@@ -58,16 +58,18 @@ fn a_process_cannot_hand_over_another_ones_thread() {
     assert!(has_hung_up && after == before);
 }
 
+/// This thread, with a turn that it posted at that time.
+fn member(turn: Turn, posted_at: Time, bell: File) -> Member {
+    let thread = nix::unistd::gettid();
+    let member = Member::new(thread, Page::create(thread).unwrap().0, bell);
+    member.page.set_turn(turn, posted_at);
+    member
+}
+
 #[test]
 fn a_thread_that_was_stopped_or_has_ended_is_not_moved_about() {
-    let (thread, now, ms) = (nix::unistd::gettid(), sys::now(), Duration::from_millis);
-    let member = Member {
-        thread,
-        page: Page::create(thread).unwrap().0,
-        bell: tempfile::tempfile().unwrap(),
-        placed: 0.into(),
-    };
-    member.page.set_turn(Turn::new(now, 0));
+    let (now, ms) = (sys::now(), Duration::from_millis);
+    let member = member(Turn::new(now, 0), now, tempfile::tempfile().unwrap());
     member.placed.store(Turn::new(now + ms(199), 1).word(), Relaxed);
     assert_eq!([member.turn(now + ms(9)).core(), member.turn(now + ms(200)).core()], [1, Turn::NONE.core()]);
     member.placed.store(Turn::NONE.word(), Relaxed);
@@ -76,16 +78,65 @@ fn a_thread_that_was_stopped_or_has_ended_is_not_moved_about() {
 
 #[test]
 fn a_thread_is_called_once_and_the_later_it_is_the_longer_it_is_then_left_alone() {
-    let (thread, now, ms) = (nix::unistd::gettid(), Time::ZERO + HORIZON, Duration::from_millis);
+    let (now, ms) = (Time::ZERO + HORIZON, Duration::from_millis);
     let (core, due) = (sys::current_core(), Time::ZERO + (HORIZON - ms(20)));
     let bell = nix::sys::eventfd::EventFd::new().unwrap();
-    let (page, ringer) = (Page::create(thread).unwrap().0, bell.as_fd().try_clone_to_owned().unwrap());
-    let turn = Turn::new(due, core).awaiting_call(true);
-    page.set_turn(turn);
-    let members = Members::new(vec![Member { thread, page, bell: ringer.into(), placed: 0.into() }.into()]);
+    let (turn, ringer) =
+        (Turn::new(due, core).awaiting_call(true), bell.as_fd().try_clone_to_owned().unwrap());
+    let members = Members::new(vec![member(turn, due, ringer.into()).into()]);
     assert_eq!([(); 2].map(|()| members.give(core, 0, turn, now)), [true, false]);
     assert_eq!(bell.read(), Ok(1));
-    assert_eq!(Vec::from_iter(members.turns()), [Turn::new(now + ms(10), core).awaiting_call(true)]);
+    assert_eq!(
+        Vec::from_iter(members.turns()),
+        [Turn::new(now + ms(10), core).awaiting_call(true).under_way()]
+    );
+    // That ends once it has had its turn.
+    let next = Turn::new(now + ms(2), core).awaiting_call(true);
+    members.all[0].page.set_turn(next, now + ms(1));
+    assert_eq!(members.look_at(0, now + ms(1)), next);
+}
+
+#[test]
+fn a_thread_that_has_lost_its_core_is_due_at_once_and_is_then_left_to_finish() {
+    let at = |us| Time::ZERO + HORIZON + Duration::from_micros(us);
+    let member = member(Turn::new(at(4000), 0).under_way(), at(0), tempfile::tempfile().unwrap());
+    member.interrupted_ns.store(at(1000).as_nanos(), Relaxed);
+    let seen = member.turn(at(1100));
+    assert!(seen == Turn::new(at(1000), 0).under_way() && member.claim(1, seen, at(1100)));
+    assert_eq!(member.turn(at(1200)), Turn::new(at(5100), 1).under_way());
+}
+
+#[test]
+fn a_core_is_not_free_while_a_turn_is_under_way_on_it_unless_that_thread_does_not_run() {
+    // After how many microseconds, if the thread takes the core for so many whenever it is offered, and needs 3,000.
+    let free_after_us = |takes_us| {
+        let (began, passed_us) = (sys::now(), std::cell::Cell::new(0));
+        let clock = || began + Duration::from_micros(passed_us.get());
+        let turn = Turn::new(began + LONGEST_TURN, 7).under_way();
+        let members = Members::new(vec![member(turn, began, tempfile::tempfile().unwrap()).into()]);
+        members.look_at(0, began);
+        members.await_free(7, clock, || {
+            passed_us.set(passed_us.get() + takes_us);
+            if passed_us.get() >= 3000 {
+                members.all[0]
+                    .page
+                    .set_turn(Turn::new(began + tick::LONGEST, 7).awaiting_call(true), clock());
+            }
+        });
+        passed_us.get()
+    };
+    assert_eq!([1000, 1].map(free_after_us), [3000, 200]);
+}
+
+#[test]
+fn a_thread_waits_longer_for_its_call_while_the_queue_moves_but_not_for_ever() {
+    let (page, at) =
+        (Page::create(nix::unistd::gettid()).unwrap().0, |ms| Time::ZERO + Duration::from_millis(ms));
+    let gives_up_at = |moved_ms| {
+        page.note_moving_queue(at(moved_ms));
+        page.gives_up_at(at(100))
+    };
+    assert_eq!([50, 107, 131].map(gives_up_at), [108, 115, 132].map(at));
 }
 
 #[test]
