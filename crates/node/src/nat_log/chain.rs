@@ -2,11 +2,10 @@
 //!
 //! A line begins `{"sum":"1a2b3c4d",`. That is a hash of the rest of it and of the sum in the line before.
 
-use std::io::Write;
-
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Line;
+use super::text::Text;
 
 const BEFORE_SUM: &[u8] = br#"{"sum":""#;
 const SUM_DIGITS: usize = 8;
@@ -16,19 +15,21 @@ const WITHOUT_SUM: &[u8] = br#"{"time":"#;
 
 /// The last sum of one file, if it has had any.
 #[derive(Default)]
-pub struct Chain(Option<u32>);
+pub struct Chain(Option<u32>, Text);
 
 impl Chain {
     pub fn write(&mut self, line: &Line, out: &mut Vec<u8>) {
         let digits = out.len() + BEFORE_SUM.len();
-        out.extend([BEFORE_SUM, &[0; SUM_DIGITS], AFTER_SUM].into_iter().flatten());
+        [BEFORE_SUM, &[0; SUM_DIGITS], AFTER_SUM].into_iter().for_each(|part| out.extend_from_slice(part));
         let rest = out.len();
-        serde_json::to_writer(&mut *out, line).expect("our own types always serialize");
+        self.1.write(line.time, &line.entry, out);
         // The object has been opened already.
         out[rest] = b',';
         let sum = self.next(&out[rest..]);
         self.0 = Some(sum);
-        write!(&mut out[digits..], "{sum:0SUM_DIGITS$x}").expect("there is room for the digits");
+        for (place, digit) in out[digits..][..SUM_DIGITS].iter_mut().rev().enumerate() {
+            *digit = b"0123456789abcdef"[(sum >> (4 * place)) as usize % 16];
+        }
         out.push(b'\n');
     }
 

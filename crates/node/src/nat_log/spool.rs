@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::scribe::read_clocks;
+use super::text::{Text, write_number};
 use super::{Entry, Line};
 use crate::keys;
 
@@ -43,6 +44,7 @@ pub struct Spool {
     open: Option<(File, u64)>,
     /// The records of this turn.
     fresh: Vec<u8>,
+    text: Text,
     clocks: (SystemTime, Time),
     accepted: u64,
 }
@@ -77,8 +79,11 @@ impl Spool {
         prepared
             .and_then(|()| fs::rename(&unlocked, &head))
             .inspect_err(|_| _ = fs::remove_file(&unlocked))?;
-        let (progress, (segments, open, fresh)) = (Progress(lock.try_clone()?), Default::default());
-        Ok((Self { head, _lock: lock, segments, open, fresh, clocks: read_clocks(), accepted: 0 }, progress))
+        let (progress, (segments, open, fresh, text)) = (Progress(lock.try_clone()?), Default::default());
+        Ok((
+            Self { head, _lock: lock, segments, open, fresh, text, clocks: read_clocks(), accepted: 0 },
+            progress,
+        ))
     }
 
     /// Lines that are about no port are left out. They say that the log is whole, and a recovered file must not say that.
@@ -88,16 +93,18 @@ impl Spool {
         }
         if self.fresh.is_empty() {
             self.clocks = read_clocks();
-            self.push(&Record::Tier(tier));
+            serde_json::to_writer(&mut self.fresh, &Record::Tier(tier))
+                .expect("our own types always serialize");
+            self.fresh.push(b'\n');
         }
         let (wall, now) = self.clocks;
-        self.push(&Record::Line(number, Line { time: wall - (now - at), entry: entry.clone() }));
+        // This is a `Record::Line`.
+        self.fresh.extend_from_slice(br#"{"line":["#);
+        write_number(number, &mut self.fresh);
+        self.fresh.push(b',');
+        self.text.write(wall - (now - at), entry, &mut self.fresh);
+        self.fresh.extend_from_slice(b"]}\n");
         self.accepted = number + 1;
-    }
-
-    fn push(&mut self, record: &Record) {
-        serde_json::to_writer(&mut self.fresh, record).expect("our own types always serialize");
-        self.fresh.push(b'\n');
     }
 
     /// Writes what was added, and deletes a segment that is no longer needed since so many entries are `saved`.
