@@ -6,7 +6,7 @@
 //! Once its lease has lapsed, a worker cannot tell whether a successor has its slots. So its entries wait, as its
 //! packets do, for the next lease or for the fence.
 
-use std::collections::{BTreeMap, BTreeSet, LinkedList, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, LinkedList};
 use std::mem;
 use std::path::Path;
 use std::sync::Arc;
@@ -39,6 +39,8 @@ const UNLEASED_ENTRIES: usize = 1 << 16;
 const BACKLOG_ENTRIES: usize = 590_000 - QUEUED_ENTRIES;
 /// A turn moves at most so many of them to the queue, which takes it under a millisecond.
 const BACKLOG_STEP: usize = 1 << 13;
+/// A worker that is behind may always have more to read, and then asks for a sync this often.
+const LONGEST_PASS: Duration = Duration::from_millis(8);
 const RECOVER_AGAIN_AFTER: Duration = Duration::from_secs(10);
 /// If a worker dies, about this much of its end is unknown.
 const ALIVE_EVERY: Duration = Duration::from_millis(100);
@@ -71,9 +73,12 @@ pub struct Recorder {
     queued: u64,
     /// Whether every line is on the disk before its flow's first packet leaves, as the log is to say.
     pub precedes_packets: bool,
-    /// Once so many entries are on the disk, so is all that happened before this time.
-    unsynced: VecDeque<(u64, Time)>,
-    synced_until: Time,
+    /// Whether the worker is amid a pass over its switches' packets, whose new flows should share one sync.
+    pub has_more_to_read: bool,
+    /// When the worker's next turn is due, if it keeps to its host's tick.
+    pub next_tick: Option<Time>,
+    /// The time of the oldest entry that needs a sync soon, and for which none has been asked.
+    pressing_since: Option<Time>,
     /// Its thread, if that must be told of new entries.
     scribe: Option<Thread>,
     /// The scribe drops the other end when it is done.
@@ -136,8 +141,9 @@ impl Recorder {
             listing: Listing::default(),
             queued: 0,
             precedes_packets: false,
-            unsynced: VecDeque::new(),
-            synced_until: Time::ZERO,
+            has_more_to_read: false,
+            next_tick: None,
+            pressing_since: None,
             scribe: None,
             farewell: None,
         }
@@ -159,7 +165,7 @@ impl Recorder {
                 self.send(at, Entry::Freed { slot, flow, cause: None });
             }
         }
-        for PortNote { at, slot, flow, opened, cause } in notes {
+        for PortNote { at, slot, flow, opened, cause, .. } in notes {
             self.send(
                 at,
                 if opened { Entry::Opened { slot, flow } } else { Entry::Freed { slot, flow, cause } },
@@ -177,17 +183,27 @@ impl Recorder {
         if !self.troubles.waits {
             return Time::ZERO;
         }
-        match self.unsynced.back_mut() {
+        let mut turns = self.troubles.turns.lock();
+        match turns.unsynced.back_mut() {
             _ if !self.unleased.is_empty() => {}
             Some((queued, until)) if *queued == self.queued => *until = now,
-            _ => self.unsynced.push_back((self.queued, now)),
+            _ => turns.unsynced.push_back((self.queued, now)),
         }
-        let saved = self.troubles.saved.load(Relaxed);
-        while let Some((_, until)) = self.unsynced.pop_front_if(|&mut (queued, _)| queued <= saved) {
-            self.synced_until = until;
+        drop(turns);
+        let Troubles { saved, wanted, worker_looks_at_ns, .. } = &*self.troubles;
+        if self
+            .pressing_since
+            .take_if(|since| !self.has_more_to_read || now - *since >= LONGEST_PASS)
+            .is_some()
+        {
+            // Flows that have missed one tick do not wait for another.
+            let was_prompt = saved.load(Relaxed) >= wanted.load(Relaxed);
+            worker_looks_at_ns
+                .store(self.next_tick.filter(|_| was_prompt).map_or(0, Time::as_nanos), Relaxed);
+            wanted.store(self.queued, Relaxed);
         }
-        self.scribe.iter().filter(|_| saved < self.queued).for_each(Thread::unpark);
-        self.synced_until
+        self.scribe.iter().filter(|_| saved.load(Relaxed) < wanted.load(Relaxed)).for_each(Thread::unpark);
+        self.troubles.synced_until()
     }
 
     /// Says that the log is whole so far, or how much it lacks, if that is due.
@@ -310,6 +326,10 @@ impl Recorder {
 
     fn try_queue(&mut self, at: Time, entry: Entry) -> bool {
         let number = self.queued;
+        // No packet waits for the end of a flow, and the spool keeps that through a kill.
+        if !matches!(entry, Entry::Freed { .. }) {
+            self.pressing_since.get_or_insert(at);
+        }
         self.spool.iter_mut().for_each(|spool| spool.add(number, self.identity, at, &entry));
         let refused = if self.backlog.is_empty() { self.offer((at, entry)) } else { Some((at, entry)) };
         if refused.is_some() && !self.troubles.waits && self.backlog.len() >= self.backlog_entries {

@@ -474,7 +474,14 @@ fn recorded(turns: &[(u64, &[Event], Option<PortNote>)]) -> String {
 }
 
 fn note(seconds: u64, opened: bool) -> Option<PortNote> {
-    Some(PortNote { at: at(seconds), slot: SLOT, flow: flow(1), opened, cause: None })
+    Some(PortNote {
+        at: at(seconds),
+        slot: SLOT,
+        flow: flow(1),
+        inside: ferry_wire::TenantId::DEFAULT.into(),
+        opened,
+        cause: None,
+    })
 }
 
 fn leased(until: u64) -> Event {
@@ -524,15 +531,7 @@ fn a_full_queue_keeps_no_worker_waiting_and_the_log_says_what_it_lost() {
     let (queue, entries) = mpsc::sync_channel(2);
     let mut recorder = Recorder::new(queue, Arc::default());
     (recorder.backlog_entries, recorder.precedes_packets) = (0, true);
-    let notes = |count| {
-        (0..count).map(|client| PortNote {
-            at: at(0),
-            slot: SLOT,
-            flow: flow(client),
-            opened: true,
-            cause: None,
-        })
-    };
+    let notes = |count| (0..count).map(|client| PortNote { flow: flow(client), ..note(0, true).unwrap() });
     let drain = || entries.try_iter().map(|(_, entry)| entry).collect::<Vec<_>>();
     recorder.record(at(0), &[(at(0), leased(99))], notes(5), 1);
     assert_eq!(drain(), [opened(0), opened(1)]);

@@ -119,7 +119,14 @@ fn a_packet_that_is_held_for_order_leaves_when_the_nat_log_is_told_that_its_port
         let (protocol, mapping) = (ferry_wire::packet::Protocol::Udp, ([10, 0, 0, 1], port).into());
         let flow =
             ferry_wire::survey::Ends { protocol, client, server, mapping, tenant: None, from_backend: false };
-        notes.push(ferry_flows::PortNote { at: at(us), slot: SlotId(0), flow, opened: false, cause: None });
+        notes.push(ferry_flows::PortNote {
+            at: at(us),
+            slot: SlotId(0),
+            flow,
+            inside: ferry_wire::TenantId::DEFAULT.into(),
+            opened: false,
+            cause: None,
+        });
         egress.read_port_notes(&notes);
         egress.poll_held_for_order(at(us), &mut membership(), |_, why| panic!("{why}"));
         flush(&mut egress, at(us)).0

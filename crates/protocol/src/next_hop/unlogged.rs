@@ -5,8 +5,10 @@
 //!
 //! A move does not wait for the disk. Its final copy takes these packets along, and the destination logs their flows again.
 
-use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV4};
+mod ports;
+
+use std::collections::VecDeque;
+use std::net::SocketAddrV4;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -14,9 +16,9 @@ use ferry_flows::PortNote;
 use ferry_wire::message::UnloggedFlow;
 use ferry_wire::packet::{Protocol, icmp, ipv4};
 use ferry_wire::survey::Ends;
-use ferry_wire::{SlotId, Time};
-use foldhash::HashMap;
+use ferry_wire::{Network, SlotId, Time};
 
+use self::ports::Ports;
 use super::held_for_order::LONGEST_WAIT;
 use crate::timing::before;
 
@@ -28,6 +30,8 @@ const MOST_BYTES_IN_MOVE: usize = 1 << 20;
 const OVERHEAD_BYTES: usize = 128;
 /// A turn lets this many more packets go than it has kept, so that open flows do not wait behind them all.
 const LET_GO_PER_TURN: usize = 256;
+/// Room for so many flows is never given back.
+const KEPT_FLOWS: usize = 128;
 /// The NAT log may keep a packet this long. The flows of packets that could not be sent for longer are renewed.
 const RENEW_AFTER: Duration = Duration::from_secs(1);
 
@@ -43,11 +47,11 @@ pub fn translated_before_stop(stopped_at: Time, now: Time) -> Option<RangeInclus
 pub struct Unlogged {
     /// The line of every flow that came here before this time is on the disk. None if no flow waits for its line.
     pub synced_until: Option<Time>,
-    /// In the order in which they came.
-    flows: BTreeMap<u64, Waiting>,
-    next_number: u64,
+    /// In the order in which they came, which numbers them. One that leaves out of turn leaves a hole, but the first is none.
+    flows: VecDeque<Option<Waiting>>,
+    first_number: u64,
     /// The latest of those flows to have each port.
-    ports: HashMap<SocketAddr, u64>,
+    ports: Ports,
     /// How many of the worker's port notes have been read.
     pub notes_read: usize,
     /// The flows that moves have brought, and that are yet to be logged here. It is kept only if it is there.
@@ -59,6 +63,8 @@ pub struct Unlogged {
 struct Waiting {
     since: Time,
     bytes: usize,
+    /// Where its client is, unless a move has brought it.
+    from: Option<Network>,
     it: UnloggedFlow,
 }
 
@@ -66,7 +72,8 @@ struct Waiting {
 #[derive(Debug, PartialEq)]
 pub struct Due {
     pub slot: SlotId,
-    pub flow: Ends,
+    /// Where its client is, if that is known.
+    pub from: Option<Network>,
     pub has_ended: bool,
     pub packet: Vec<u8>,
 }
@@ -91,10 +98,11 @@ impl Unlogged {
 
     /// Learns which flows have opened or ended. Call it before a packet that may have opened one is sent.
     pub fn read_notes(&mut self, notes: &[PortNote]) {
-        for &PortNote { at, slot, flow, opened, .. } in &notes[self.notes_read..] {
+        for &PortNote { at, slot, ref flow, inside, opened, .. } in &notes[self.notes_read..] {
             if opened && self.synced_until.is_some() {
-                self.add(at, UnloggedFlow { slot, flow, has_ended: false, packets: Default::default() });
-            } else if let Some(waiting) = self.ports.get(&flow.mapping).and_then(|it| self.flows.get_mut(it))
+                let it = UnloggedFlow { slot, flow: *flow, has_ended: false, packets: Default::default() };
+                self.add(at, Some(inside), it);
+            } else if let Some(waiting) = self.ports.get(flow.mapping).and_then(|number| self.get_mut(number))
             {
                 waiting.it.has_ended = true;
             }
@@ -102,27 +110,51 @@ impl Unlogged {
         self.notes_read = notes.len();
     }
 
-    fn add(&mut self, since: Time, it: UnloggedFlow) {
+    fn all(&self) -> impl Iterator<Item = (u64, &Waiting)> {
+        (self.first_number..).zip(&self.flows).filter_map(|(number, it)| Some((number, it.as_ref()?)))
+    }
+
+    fn place(&mut self, number: u64) -> Option<&mut Option<Waiting>> {
+        self.flows.get_mut(number.checked_sub(self.first_number)? as usize)
+    }
+
+    fn get_mut(&mut self, number: u64) -> Option<&mut Waiting> {
+        self.place(number)?.as_mut()
+    }
+
+    fn add(&mut self, since: Time, from: Option<Network>, it: UnloggedFlow) {
         let bytes = it.packets.iter().map(|packet| packet.len() + OVERHEAD_BYTES).sum();
-        self.ports.insert(it.flow.mapping, self.next_number);
-        self.flows.insert(self.next_number, Waiting { since, bytes, it });
-        self.next_number += 1;
+        self.ports.insert(it.flow.mapping, self.first_number + self.flows.len() as u64);
+        self.flows.push_back(Some(Waiting { since, bytes, from, it }));
         self.bytes += bytes;
     }
 
     fn remove(&mut self, number: u64) -> Option<UnloggedFlow> {
-        let Waiting { bytes, it, .. } = self.flows.remove(&number)?;
+        let Waiting { bytes, it, .. } = self.place(number)?.take()?;
         self.bytes -= bytes;
-        if self.ports.get(&it.flow.mapping) == Some(&number) {
-            self.ports.remove(&it.flow.mapping);
+        self.ports.remove(it.flow.mapping, number);
+        while self.flows.pop_front_if(|it| it.is_none()).is_some() {
+            self.first_number += 1;
         }
         Some(it)
     }
 
+    /// False for nearly every packet that need not wait, wherever it goes, and for none that must.
+    #[inline(always)]
+    pub fn may_want(&self, packet: &[u8]) -> bool {
+        self.ports.may_have_source_of(packet)
+    }
+
     /// Takes a packet that is about to go outside. False if it need not wait.
+    #[inline]
     pub fn keep(&mut self, packet: &[u8]) -> bool {
-        let number = (!self.is_empty()).then(|| self.ports.get(&public_port(packet)?.into())).flatten();
-        let Some(waiting) = number.and_then(|it| self.flows.get_mut(it)) else { return false };
+        self.may_want(packet) && self.keep_if_waiting(packet)
+    }
+
+    #[inline(never)]
+    fn keep_if_waiting(&mut self, packet: &[u8]) -> bool {
+        let number = public_port(packet).and_then(|port| self.ports.get(port.into()));
+        let Some(waiting) = number.and_then(|number| self.get_mut(number)) else { return false };
         waiting.it.packets.push_back(packet.to_vec().into());
         waiting.bytes += packet.len() + OVERHEAD_BYTES;
         self.bytes += packet.len() + OVERHEAD_BYTES;
@@ -133,33 +165,35 @@ impl Unlogged {
     /// The flows whose lines are on the disk, oldest first.
     fn logged(&self) -> impl Iterator<Item = (u64, SlotId)> {
         let until = self.synced_until.unwrap_or(Time::NEVER);
-        self.flows
-            .iter()
-            .take_while(move |(_, it)| it.since < until)
-            .map(|(&number, it)| (number, it.it.slot))
+        self.all().take_while(move |(_, it)| it.since < until).map(|(number, it)| (number, it.it.slot))
     }
 
     /// Whether some flow's wait is over, either way.
     pub fn has_due(&self, is_stalled: bool, is_held: impl Fn(SlotId) -> bool) -> bool {
         self.logged().any(|(_, slot)| !is_held(slot))
-            || is_stalled && self.flows.values().any(|it| !is_held(it.it.slot))
+            || is_stalled && self.all().any(|(_, it)| !is_held(it.it.slot))
     }
 
     /// Some of the packets whose lines are on the disk, in order. Call it once a turn. Those of a slot that a move holds
-    /// stay, since the destination may send them.
-    pub fn take_due(&mut self, is_held: impl Fn(SlotId) -> bool) -> Vec<Due> {
+    /// stay, since the destination may send them. `client_of` finds the network of a flow that a move has brought.
+    pub fn take_due(
+        &mut self,
+        is_held: impl Fn(SlotId) -> bool,
+        client_of: impl Fn(&Ends) -> Option<Network>,
+    ) -> Vec<Due> {
         let (most, mut due) = (LET_GO_PER_TURN + std::mem::take(&mut self.kept_in_turn), Vec::new());
         for (number, slot) in Vec::from_iter(self.logged().filter(|&(_, slot)| !is_held(slot)).take(most)) {
-            let Some(waiting) = self.flows.get_mut(&number) else { continue };
+            let Some(waiting) = self.get_mut(number) else { continue };
+            let (from, bytes) = (waiting.from.or_else(|| client_of(&waiting.it.flow)), waiting.bytes);
             while due.len() < most
                 && let Some(packet) = waiting.it.packets.pop_front()
             {
                 waiting.bytes -= packet.len() + OVERHEAD_BYTES;
-                self.bytes -= packet.len() + OVERHEAD_BYTES;
-                let UnloggedFlow { flow, has_ended, .. } = waiting.it;
-                due.push(Due { slot, flow, has_ended, packet: packet.into_vec() });
+                due.push(Due { slot, from, has_ended: waiting.it.has_ended, packet: packet.into_vec() });
             }
-            if !waiting.it.packets.is_empty() {
+            let has_more = !waiting.it.packets.is_empty();
+            self.bytes -= bytes - waiting.bytes;
+            if has_more {
                 break;
             }
             self.remove(number);
@@ -171,11 +205,11 @@ impl Unlogged {
     /// most room, if that has run out.
     pub fn take_refused(&mut self, is_stalled: bool, is_held: impl Fn(SlotId) -> bool) -> Vec<UnloggedFlow> {
         let until = self.synced_until.unwrap_or(Time::NEVER);
-        let unlogged = self.flows.iter().filter(|(_, it)| it.since >= until && !is_held(it.it.slot));
+        let unlogged = || self.all().filter(|(_, it)| it.since >= until && !is_held(it.it.slot));
         let numbers: Vec<_> = if is_stalled {
-            unlogged.map(|(&number, _)| number).take(LET_GO_PER_TURN).collect()
+            unlogged().map(|(number, _)| number).take(LET_GO_PER_TURN).collect()
         } else if self.bytes > MOST_BYTES {
-            unlogged.max_by_key(|(_, it)| it.bytes).map(|(&number, _)| number).into_iter().collect()
+            unlogged().max_by_key(|(_, it)| it.bytes).map(|(number, _)| number).into_iter().collect()
         } else {
             Vec::new()
         };
@@ -184,12 +218,12 @@ impl Unlogged {
 
     /// All the flows of the slots that `which` picks, oldest first.
     pub fn take_slots(&mut self, which: impl Fn(SlotId) -> bool) -> Vec<UnloggedFlow> {
-        let picked = self.flows.iter().filter(|(_, it)| which(it.it.slot)).map(|(&number, _)| number);
+        let picked = self.all().filter(|(_, it)| which(it.it.slot)).map(|(number, _)| number);
         Vec::from_iter(picked).into_iter().filter_map(|number| self.remove(number)).collect()
     }
 
     fn of_slots(&self, slots: &[SlotId]) -> impl Iterator<Item = &Waiting> {
-        self.flows.values().filter(|it| slots.contains(&it.it.slot))
+        self.all().map(|(_, it)| it).filter(|it| slots.contains(&it.it.slot))
     }
 
     /// Whether the packets of these slots are too few to prolong a pause.
@@ -207,12 +241,13 @@ impl Unlogged {
     pub fn import(&mut self, now: Time, flows: Vec<UnloggedFlow>) {
         for it @ UnloggedFlow { slot, flow, has_ended, .. } in flows {
             self.taken_over.iter_mut().for_each(|all| all.push(TakenOver { at: now, slot, flow, has_ended }));
-            self.add(now, it);
+            self.add(now, None, it);
         }
     }
 
     pub fn shrink(&mut self) {
-        self.ports.shrink_to(2 * self.ports.len());
+        self.flows.shrink_to(KEPT_FLOWS.max(2 * self.flows.len()));
+        self.ports.shrink();
     }
 }
 
@@ -235,6 +270,8 @@ pub fn public_port(packet: &[u8]) -> Option<SocketAddrV4> {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use ferry_wire::packet::build::{IpPacket, Transport};
 
     use super::*;
@@ -259,7 +296,14 @@ mod tests {
         let note = |&number| {
             let (protocol, mapping) = (Protocol::Udp, port(number));
             let flow = Ends { protocol, client, server, mapping, tenant: None, from_backend: false };
-            PortNote { at: Time::ZERO, slot: SlotId(0), flow, opened: true, cause: None }
+            PortNote {
+                at: Time::ZERO,
+                slot: SlotId(0),
+                flow,
+                inside: Network::BACKENDS,
+                opened: true,
+                cause: None,
+            }
         };
         let mut unlogged = Unlogged { synced_until: Some(Time::ZERO), ..Unlogged::default() };
         unlogged.read_notes(&Vec::from_iter(ports.iter().map(note)));
@@ -286,17 +330,45 @@ mod tests {
         let (mut unlogged, mut left) = (waiting(&[2000]), Vec::new());
         let mut packets = (0..2000_u16).map(|number| udp(2000, &number.to_be_bytes()));
         packets.by_ref().take(1000).for_each(|packet| assert!(unlogged.keep(&packet)));
-        assert_eq!(unlogged.take_due(|_| false), []);
+        assert_eq!(unlogged.take_due(|_| false, |_| None), []);
         unlogged.synced_until = Some(Time::from_nanos(1));
-        assert_eq!(unlogged.take_due(|_| true), [], "a move holds the slot");
+        assert_eq!(unlogged.take_due(|_| true, |_| None), [], "a move holds the slot");
         for packet in packets {
             left.extend((!unlogged.keep(&packet)).then_some(packet));
-            let due = unlogged.take_due(|_| false);
+            let due = unlogged.take_due(|_| false, |_| None);
             assert!(due.len() <= LET_GO_PER_TURN + 1);
             left.extend(due.into_iter().map(|it| it.packet));
         }
         assert!(left == Vec::from_iter((0..2000_u16).map(|number| udp(2000, &number.to_be_bytes()))));
         assert!(unlogged.is_empty() && unlogged.ports.is_empty() && unlogged.bytes() == 0);
+    }
+
+    #[test]
+    fn flows_leave_out_of_turn_and_the_others_go_on_waiting() {
+        let ports = Vec::from_iter(2000..2600);
+        let mut unlogged = waiting(&ports);
+        unlogged
+            .flows
+            .iter_mut()
+            .flatten()
+            .for_each(|it| it.it.slot = SlotId((it.it.flow.mapping.port() % 5).into()));
+        for (gone, slot) in [3, 0, 4, 1, 2].into_iter().enumerate() {
+            assert_eq!(unlogged.take_slots(|it| it == SlotId(slot)).len(), 120);
+            let waits = |&&port: &&u16| unlogged.keep(&udp(port, b""));
+            assert_eq!(ports.iter().filter(waits).count(), 480 - 120 * gone);
+        }
+        assert!(unlogged.is_empty() && unlogged.bytes() == 0);
+    }
+
+    #[test]
+    fn few_other_packets_are_looked_up_and_one_with_options_always_is() {
+        let unlogged = waiting(&Vec::from_iter((0..80).map(|number| 2000 + 512 * number)));
+        let wanted = (0..=u16::MAX).filter(|&port| unlogged.may_want(&udp(port, b""))).count();
+        assert!((80..2000).contains(&wanted), "{wanted}");
+        let mut with_options = udp(2000, b"");
+        with_options.splice(20..20, [1; 4]);
+        (with_options[0], with_options[3]) = (0x46, with_options[3] + 4);
+        assert!(waiting(&[2000]).keep(&with_options));
     }
 
     #[test]
@@ -309,6 +381,6 @@ mod tests {
         }
         assert!(!unlogged.fit_in_move(&[SlotId(0)]) && unlogged.fit_in_move(&[SlotId(1)]));
         let [refused] = &unlogged.take_refused(false, |_| false)[..] else { panic!() };
-        assert_eq!((refused.flow.mapping, unlogged.flows.len()), (port(2001), 1));
+        assert_eq!((refused.flow.mapping, unlogged.all().count()), (port(2001), 1));
     }
 }

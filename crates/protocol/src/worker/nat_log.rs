@@ -78,6 +78,11 @@ impl Worker {
         taken_over.unwrap_or_default()
     }
 
+    /// Whether it is amid a pass over its rings, so that the next turn comes at once and may open more flows.
+    pub fn has_more_to_read(&self) -> bool {
+        self.state.as_ref().is_some_and(|state| state.rings.have_backlog())
+    }
+
     /// All that was handed out for the log, of what happened before `until`, is on the disk. True if the worker must be
     /// polled again at once, because that lets packets go.
     pub fn handle_nat_log_sync(&mut self, until: Time) -> bool {
@@ -119,10 +124,12 @@ impl Handler<'_> {
             self.refuse(flow);
         }
         let State { egress, slots, .. } = &mut *self.state;
-        for Due { slot, flow, has_ended, packet } in egress.unlogged.take_due(|slot| is_held(slots, slot)) {
+        let client_of = |flow: &Ends| network_of(flow, &self.membership.table().config.tenants);
+        for Due { slot, from, has_ended, packet } in
+            egress.unlogged.take_due(|slot| is_held(slots, slot), client_of)
+        {
             // A move may have brought it, and that carries no charges.
             let bytes = ip::split(&packet).map_or(packet.len(), |(ip, _)| ip.total_bytes());
-            let from = network_of(&flow, &self.membership.table().config.tenants);
             let charge = from.map(|from| Charge::outbound(from, bytes));
             // The log says that its port is free, and another flow may have that by now.
             let sent = if has_ended {

@@ -61,10 +61,13 @@ fn a_busy_log_is_synced_no_more_often_than_once_in_a_busy_round() {
     const SYNCS: u32 = 20;
     let dir = tempfile::tempdir_in(crate::nat_log::spool::FOLDER).unwrap();
     let (queue, entries) = mpsc::sync_channel(100);
-    let troubles = std::sync::Arc::new(Troubles { waits: true, ..Troubles::default() });
-    let queues = std::sync::Mutex::new(vec![queue; SYNCS as usize]);
+    let troubles =
+        std::sync::Arc::new(Troubles { waits: true, wanted: u64::MAX.into(), ..Troubles::default() });
+    // The last is dropped only after the last sync, since the one at a worker's exit waits for no round.
+    let queues = std::sync::Mutex::new(vec![queue; SYNCS as usize + 1]);
     let send_ten = move || {
-        let Some(queue) = queues.lock().unwrap().pop() else { return };
+        let mut queues = queues.lock().unwrap();
+        let Some(queue) = queues.pop().filter(|_| !queues.is_empty()) else { return };
         (0..10).for_each(|_| queue.send((at(1), Entry::Opened { slot: SLOT, flow: flow(1) })).unwrap());
     };
     send_ten();
@@ -73,6 +76,70 @@ fn a_busy_log_is_synced_no_more_often_than_once_in_a_busy_round() {
     Scribe::new(dir.path(), troubles.clone()).unwrap().run(&entries);
     assert_eq!(troubles.saved.load(Relaxed), 10 * u64::from(SYNCS));
     assert!(began.elapsed() >= BUSY_ROUND * (SYNCS - 1), "{:?}", began.elapsed());
+}
+
+#[test]
+fn a_sync_is_asked_for_once_in_a_pass_and_not_for_the_end_of_a_flow() {
+    let (mut recorder, _entries) = waiting(100);
+    turn(&mut recorder, 1, &[leased(9)], None);
+    let mut asked = |ms, has_more_to_read, opened: Option<bool>| {
+        let now = at(1) + Duration::from_millis(ms);
+        recorder.has_more_to_read = has_more_to_read;
+        let (before, note) = (recorder.troubles.wanted.load(Relaxed), opened.and_then(|it| note(1, it)));
+        recorder.record(now, &[], note.into_iter().map(|it| PortNote { at: now, ..it }), 1);
+        recorder.synced_until(now);
+        recorder.troubles.wanted.load(Relaxed) - before
+    };
+    assert_eq!(asked(1, false, Some(false)), 0);
+    assert_eq!([asked(2, true, Some(true)), asked(3, true, Some(true)), asked(4, false, None)], [0, 0, 3]);
+    // This pass goes on and on.
+    assert_eq!([asked(10, true, Some(true)), asked(17, true, None), asked(18, true, None)], [0, 0, 1]);
+}
+
+#[test]
+fn the_end_of_a_flow_reaches_the_disk_though_nobody_asks() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut recorder = Recorder::start(dir.path(), Default::default(), true).unwrap();
+    let (wake, woken) = mpsc::channel();
+    recorder.troubles.wake_worker.get_or_init(|| Box::new(move || _ = wake.send(())));
+    for (ms, note) in [(0, None), (1, note(1, false))] {
+        let now = at(1) + Duration::from_millis(ms);
+        recorder.record(now, &[(now, leased(9))], note.into_iter(), 1);
+        while recorder.synced_until(now) < now {
+            woken.recv_timeout(Duration::from_secs(60)).unwrap();
+        }
+    }
+    assert_eq!([&recorder.troubles.wanted, &recorder.troubles.saved].map(|it| it.load(Relaxed)), [1, 2]);
+    recorder.finish().unwrap();
+}
+
+#[test]
+fn a_sync_is_left_for_the_workers_next_tick_unless_the_last_one_is_late() {
+    let (mut recorder, _entries) = waiting(100);
+    let looks_at = [(1, true), (2, false), (3, false), (4, true)].map(|(now, is_saved)| {
+        recorder
+            .troubles
+            .saved
+            .fetch_max(u64::from(is_saved) * recorder.troubles.wanted.load(Relaxed), Relaxed);
+        recorder.next_tick = Some(at(now + 1));
+        turn(&mut recorder, now, &[leased(9)], note(now, true));
+        Time::from_nanos(recorder.troubles.worker_looks_at_ns.load(Relaxed))
+    });
+    assert_eq!(looks_at, [at(2), Time::ZERO, Time::ZERO, at(5)]);
+}
+
+#[test]
+fn a_worker_whose_tick_never_comes_is_woken_all_the_same() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut recorder = Recorder::start(dir.path(), Default::default(), true).unwrap();
+    let (wake, woken) = mpsc::channel();
+    recorder.troubles.wake_worker.get_or_init(|| Box::new(move || _ = wake.send(())));
+    recorder.next_tick = Some(Time::NEVER);
+    turn(&mut recorder, 1, &[leased(9)], note(1, true));
+    while woken.recv_timeout(Duration::from_secs(60)).map(|()| recorder.troubles.synced_until()).unwrap()
+        < at(1)
+    {}
+    recorder.finish().unwrap();
 }
 
 #[test]
