@@ -49,7 +49,7 @@ impl Charge {
     /// It takes no branch on the flow's kind or direction.
     #[inline(always)]
     pub(crate) fn of_ipv4(flow: &Flow, way: Way, bytes: usize) -> Self {
-        let vip = select_unpredictable(flow.kind.is_nat(), 0, pack(flow.server(), flow.kind));
+        let vip = select_unpredictable(way.is_nat(), 0, pack(flow.server(), flow.kind));
         Self::new(vip, flow.inside(), way, bytes)
     }
 
@@ -76,28 +76,54 @@ impl Charge {
     }
 }
 
-/// One worker's counts since they were last taken. A packet takes one lookup.
+/// The translated packets of a network with a lower number than this are counted in a list, which then takes 2 MiB at most.
+const LISTED_NETWORKS: usize = 1 << 16;
+
+/// One worker's counts since they were last taken.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Meter {
+    /// Those of translated packets, by the number of their network. The first stands for no network, and is never read.
+    listed: Vec<Volumes>,
+    /// All others.
     volumes: HashMap<(Network, u64), Volumes>,
     /// By their [digests](digest()).
     ipv6_vips: HashMap<u64, (SocketAddr, Protocol)>,
 }
 
 impl Meter {
-    /// For packets that have left.
+    /// For packets that have left. With thousands of tenants most of the list is not in the cache, and in a short loop with no
+    /// branch those misses overlap.
     #[inline]
     pub fn count(&mut self, charges: &[Charge]) {
-        for &charge in charges {
-            match self.volumes.get_mut(&(charge.inside, charge.vip)) {
-                Some(volumes) => charge.add_to(volumes),
-                None => self.count_first(charge),
+        if self.listed.is_empty() {
+            self.listed.push(Volumes::default());
+        }
+        for charges in charges.chunks(u64::BITS as usize) {
+            let mut unlisted = 0_u64;
+            for (bit, &charge) in charges.iter().enumerate() {
+                let number = charge.inside.0 as usize;
+                let place = select_unpredictable((charge.vip == 0) & (number < self.listed.len()), number, 0);
+                charge.add_to(&mut self.listed[place]);
+                unlisted |= u64::from(place == 0) << bit;
+            }
+            while unlisted != 0 {
+                let charge = charges[unlisted.trailing_zeros() as usize];
+                match self.volumes.get_mut(&(charge.inside, charge.vip)) {
+                    Some(volumes) => charge.add_to(volumes),
+                    None => self.count_first(charge),
+                }
+                unlisted &= unlisted - 1;
             }
         }
     }
 
     #[cold]
     fn count_first(&mut self, charge: Charge) {
+        let number = charge.inside.0 as usize;
+        if charge.vip == 0 && (1..LISTED_NETWORKS).contains(&number) {
+            self.listed.resize(self.listed.len().max(number + 1), Volumes::default());
+            return charge.add_to(&mut self.listed[number]);
+        }
         charge.add_to(self.volumes.entry((charge.inside, charge.vip)).or_default());
     }
 
@@ -114,13 +140,18 @@ impl Meter {
 
     /// Moves its counts to the ledger.
     pub fn empty_into(&mut self, ledger: &mut Ledger) {
-        for (&(inside, vip), &[outbound, inbound]) in &self.volumes {
+        let listed = (0..).map(|number| (Network(number), 0)).zip(&self.listed).skip(1);
+        let used = listed.filter(|(_, volumes)| volumes.iter().any(|it| it.packets > 0));
+        for ((inside, vip), &[outbound, inbound]) in
+            used.chain(self.volumes.iter().map(|(&key, it)| (key, it)))
+        {
             for account in self.owners_of(Charge { vip, inside, bytes_and_way: 0 }).accounts() {
                 let counts = ledger.of(account);
                 counts.outbound.add(outbound);
                 counts.inbound.add(inbound);
             }
         }
+        self.listed.fill(Volumes::default());
         self.volumes.clear();
     }
 }
@@ -179,6 +210,46 @@ impl Policy {
         match self.vips.get(destination, Kind::new(protocol, Way::ToVip)) {
             Some(service) => Owners::new(Some(service.network), Some((destination, protocol))),
             None => Owners::new(self.tenants.holder_of(destination.ip()), None),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn charge() -> impl Strategy<Value = Charge> {
+        let last_listed = LISTED_NETWORKS as u32 - 1;
+        let network = prop_oneof![0..40_u32, last_listed - 1..last_listed + 3].prop_map(Network);
+        let vip = (0..3_u16).prop_map(|port| pack(SocketAddrV4::new(1.into(), port), Kind::BalancedTcp));
+        let way = prop::sample::select(vec![Way::FromTenant, Way::ToPublic]);
+        (prop_oneof![Just(0), vip], network, way, 0..2000_usize)
+            .prop_map(|(vip, network, way, bytes)| Charge::new(vip, network, way, bytes))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig::with_cases(32))]
+
+        #[test]
+        fn each_charge_reaches_its_owners_once_whether_or_not_its_network_is_listed(
+            rounds in prop::collection::vec(prop::collection::vec(charge(), 0..200), 1..4),
+        ) {
+            let (mut meter, mut counted, mut expected) = (Meter::default(), Ledger::default(), Ledger::default());
+            for charges in rounds {
+                meter.count(&charges);
+                meter.empty_into(&mut counted);
+                for charge in charges {
+                    for account in meter.owners_of(charge).accounts() {
+                        let counts = expected.of(account);
+                        let mut volumes = [counts.outbound, counts.inbound];
+                        charge.add_to(&mut volumes);
+                        [counts.outbound, counts.inbound] = volumes;
+                    }
+                }
+                prop_assert_eq!(&counted, &expected);
+            }
         }
     }
 }

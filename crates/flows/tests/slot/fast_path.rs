@@ -70,7 +70,7 @@ fn flows_that_share_a_tag_in_the_index_take_it_too() {
     packets.iter().for_each(|packet| _ = tier.maps(packet));
     let missed = packets.into_iter().filter_map(|mut packet| {
         let mut guess = tier.cx.policy.guess(Side::Tenants, &packet);
-        tier.slots[0].prefetch_chunk(&mut guess);
+        tier.slots[0].find_candidates(&mut guess);
         tier.slots[0].settle(&mut guess, &tier.cx.policy);
         tier.slots[0].take_fast_path(guess, &mut packet, &mut tier.cx).is_none().then_some(())
     });
@@ -84,7 +84,7 @@ fn a_guess_that_was_made_for_another_slot_finds_nothing() {
     let (tier, make) = established();
     let (side, mut packet) = make(0, Transport::Udp);
     let mut guess = tier.cx.policy.guess(side, &packet);
-    tier.slots[0].prefetch_chunk(&mut guess);
+    tier.slots[0].find_candidates(&mut guess);
     let mut other = Tier::new(&config(1));
     assert_eq!(other.slots[0].take_fast_path(guess, &mut packet, &mut other.cx), None);
     (0..4).for_each(|n| _ = other.maps(&udp(nth(TENANT, n), SERVER)));

@@ -340,7 +340,7 @@ proptest! {
             if reader.look().is_err() {
                 break;
             }
-            reader.prefetch_runs(reader.unread());
+            prop_assert!(reader.addresses(reader.unread()).len() <= BYTES);
             while reader.unread() > 0 && reader.next(&mut bytes).is_ok() {}
             prop_assert!(bytes.len() <= BYTES);
         }

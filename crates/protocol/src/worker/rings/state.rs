@@ -1,8 +1,10 @@
 //! A worker's rings, and the order in which it reads them.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::atomic::{Ordering, fence};
 
+use ferry_flows::prefetch::{self, LINE_BYTES};
 use ferry_wire::datagram::{Admit, Origin, Stamp};
 use ferry_wire::{SwitchId, Time};
 
@@ -14,8 +16,10 @@ use crate::slots::releases::Releases;
 const WORDS_PER_PASS: u64 = 32;
 /// Or this many turns of those that the last pass had. Otherwise a turn would have only a handful of large packets.
 const TURNS_PER_PASS: u64 = 2;
-/// A ring's runs are prefetched this many rings before they are read. Of a burst for many rings, many lines never arrive.
-const RINGS_AHEAD: usize = 3;
+/// The reading never comes nearer than this to what has not been prefetched.
+const LEAST_BYTES_AHEAD: usize = 4096;
+/// The first lines of so many rings are asked for together. Each is on a page of its own, and the lookups of those then overlap.
+const RINGS_TOGETHER: usize = 8;
 
 #[derive(Default)]
 pub struct Rings {
@@ -24,6 +28,10 @@ pub struct Rings {
     /// What is left of this pass: each switch, and how many words to leave unread.
     pub(super) pass: VecDeque<(SwitchId, u64)>,
     pub(super) leaves_some: bool,
+    /// The addresses of the pass's runs that have yet to be prefetched.
+    unfetched: VecDeque<Range<usize>>,
+    /// How many bytes have been prefetched and not read.
+    fetched_bytes: usize,
     /// The words and the packets that this pass has read.
     pub(super) read: (u64, u64),
     /// Whether the pass has taken more than one turn, so that much may have been written since it began.
@@ -146,7 +154,13 @@ impl Rings {
             self.pass.iter_mut().for_each(|(_, leave)| *leave = 0);
             self.looks.clear();
         }
-        (0..=RINGS_AHEAD).for_each(|position| self.prefetch(position));
+        self.unfetched.clear();
+        self.unfetched.extend(self.pass.iter().filter_map(|&(switch, leave)| {
+            let (_, reader) = self.readers[switch.index()].as_ref()?;
+            Some(reader.addresses(reader.unread().saturating_sub(leave)))
+        }));
+        self.fetched_bytes = 0;
+        self.note_read(0);
     }
 
     /// Shares the pass out by what was there at the earliest look that still fills one. If it went by all that is
@@ -167,14 +181,35 @@ impl Rings {
         self.leaves_some = true;
     }
 
-    /// For the ring at this position in the pass.
+    /// Asks for so many more bytes of the pass. While one batch is translated, a few at a time, the next is thus fetched.
     #[inline]
-    fn prefetch(&self, position: usize) {
-        if let Some(&(switch, leave)) = self.pass.get(position)
-            && let Some((_, reader)) = &self.readers[switch.index()]
+    pub fn prefetch_runs(&mut self, mut bytes: usize) {
+        while bytes > 0
+            && let Some(run) = self.unfetched.front_mut()
         {
-            reader.prefetch_runs(reader.unread().saturating_sub(leave));
+            let (start, end) = (run.start, run.end.min(run.start + bytes));
+            (start - start % LINE_BYTES..end).step_by(LINE_BYTES).for_each(prefetch::distant_at);
+            (run.start, bytes) = (end, bytes - (end - start));
+            self.fetched_bytes += end - start;
+            if end == run.end {
+                self.unfetched.pop_front();
+                if self.unfetched.len().is_multiple_of(RINGS_TOGETHER) {
+                    self.unfetched
+                        .iter()
+                        .take(RINGS_TOGETHER)
+                        .for_each(|run| prefetch::distant_at(run.start));
+                }
+            }
         }
+    }
+
+    /// Keeps the prefetching ahead of the reading.
+    #[inline]
+    pub(super) fn note_read(&mut self, bytes: usize) {
+        if self.fetched_bytes < bytes + LEAST_BYTES_AHEAD {
+            self.prefetch_runs(bytes + 2 * LEAST_BYTES_AHEAD - self.fetched_bytes);
+        }
+        self.fetched_bytes = self.fetched_bytes.saturating_sub(bytes);
     }
 
     /// Lets the switches forget what has been read in this turn, and not set aside.
@@ -204,7 +239,6 @@ impl Rings {
             }
             self.leaves_some |= unread > 0;
             self.pass.pop_front();
-            self.prefetch(RINGS_AHEAD);
         }
     }
 }
