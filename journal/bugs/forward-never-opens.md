@@ -2,7 +2,7 @@
 status = "open"
 severity = "low"
 harm = "refusal"
-summary = "A client that calls a newly forwarded UDP port just after a failover is refused for as long as it keeps trying, and every other client for six minutes."
+summary = "A client that calls a newly forwarded UDP port just after a failover is refused for as long as it keeps trying, and every other client for four minutes."
 breaks = ["B16", "N40"]
 when = "A port of the pool is forwarded during a successor's quarantine, and a client sends to it then and goes on."
 effect = "The forward refuses UDP from that client's port. It refuses everybody's if there are over 256 such senders, or 2,048 in the tier."
@@ -29,8 +29,10 @@ The port's owner watches it for one `timeouts.udp`, and reports who has kept it 
 
 Those senders stay refused. Take one run in which a sender is a new client, and one in which it streams to a tenant's flow that died with the owner. The successor sees the same packets, and to pass them in the second run gives one tenant's stream to another.
 
-The other clients also wait for too long. Since a successor guards a paused stream for two timeouts, the watch ends only after three, which is six minutes by default. Only two were agreed as the cost of that guard.
-With timeouts of 5 s, the forward opened 24.7 s after the death at 89977c71, and after 14.7 s at 2c715550. The case `forward-opens` allows 22 s, one timeout more than it did, and **fails**. The watch could run during the guard's second timeout, which has not been tried.
+The other clients wait for the two timeouts in which a successor guards a paused stream. They waited for three if a second sender came to any port in the quarantine, since the slot then guarded all its ports for that sender.
+But each port at which a sender is heard is noted anyway, so a held port now goes by its own note. A backend that has served another UDP VIP is still guarded for the third timeout in that case.
+
+The case `forward-opens` had failed for another reason. It cut `timeouts.udp` to 5 s and left `timeouts.dns_ntp` at 10 s, so the wait that was taken for too many UDP timeouts was two of DNS. It now cuts both, has two early senders, and allows 17 s from the death.
 
 ## Cost
 

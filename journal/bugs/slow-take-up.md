@@ -19,7 +19,7 @@ A slow router was allowed for only after a time in which no switch was ready, an
 ## Fix
 A switch counts as a route from the router's hold time after it became ready, always. Only a tier's first switches count at once, since no flow can be older than they are. A worker that has no switch to ask notes the loss as it goes.
 
-Two cases are still open: [a brief loss of every link](brief-unplugging.md), and [a restore](restored-slow-router.md).
+Two cases were mended later: [a brief loss of every link](brief-unplugging.md), and [a restore](restored-slow-router.md).
 
 ## Cost
 After all switches have been down or stalled, or the only one has, idle flows and quarantines last for 33 s longer by default. Lower `timing.router_hold_time` to what the router takes.

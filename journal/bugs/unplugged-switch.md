@@ -11,7 +11,7 @@ In an independent test, one switch's link was down for 7 s. With the default set
 The packets were lost on the wire, and the same process went on. A silence that ended so counted as no loss.
 
 ## Fix
-It is a loss unless the switch answers the worker's requests of that time, as a frozen one does when it wakes. One missing request is allowed for, so a link that is down for under 1.5 s may still pass for ordinary loss on the network. [An instance on the same host as every switch](unplugged-with-its-switches.md) still notes nothing.
+It is a loss unless the switch answers the worker's requests of that time, as a frozen one does when it wakes. One missing request is allowed for. [A briefer loss of the link](brief-unplugging.md), and [an instance on the same host as every switch](unplugged-with-its-switches.md), were mended later.
 
 ## Cost
 A worker cannot tell an unplugged switch from a cut between the two, or from a stall of its own. After any of those that lasts over a second, its idle flows and quarantines last for one more timeout.

@@ -1,24 +1,25 @@
 +++
-status = "open"
-severity = "medium"
-harm = "wrong answer"
-summary = "An instance that shares its host with every switch notes no loss when that host loses its link."
-breaks = ["B6"]
-when = "A tier has one switch, or all on one host, with an instance beside them. That host's link is down for some seconds."
-effect = "A UDP flow whose packets were lost meanwhile can get another port with no error."
-remedy = "Run switches on at least two hosts."
-mechanism = "Ports, lookups and their quarantine"
+status = "mended"
 +++
 
 # unplugged-with-its-switches: a switch's answers show nothing if they never leave the host
 
-This is what is left of [unplugged-switch](unplugged-switch.md).
+It was left over from [unplugged-switch](unplugged-switch.md).
 
 ## How it showed
 In an independent test with the default settings, 200 of 200 DNS sockets had other ports after 12 s, and 155 after 7 s. None had when the switch was killed for as long.
 
 ## Cause
-A worker takes a switch's answers for proof that its host was receiving (`crates/protocol/src/age/continuity.rs`). It had other evidence, which it does not use: no next hop answered.
+A worker took a switch's answers for proof that its host was receiving.
+
+## Fix
+The switch watches its host's links ([the decision](../decisions/idle-time.md#whether-the-router-has-a-route)). While one is down it reports that packets may be lost, and counts as no route until packets have come by another. The test above then had no socket remapped, with one switch or with three.
+
+If every node is on that host, a fault beyond its own link still shows on none. It looks just like clients that have fallen silent, as it does to any NAT.
+
+## Cost
+A card that loses its carrier counts as a short loss at that switch for up to 33 s, even if the host has other links.
 
 ## Tests
-None has been written yet.
+- `and_after_their_hosts_have_lost_their_links_for_any_time` in `crates/sim/tests/races/lost_packets.rs`
+- `a_link_that_stays_down_keeps_no_flow_once_packets_have_come_by_another` in `crates/sim/tests/races/lost_packets.rs`

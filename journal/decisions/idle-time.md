@@ -30,6 +30,20 @@ Only the last was built. The others were ruled out by the cases given here.
 - Any packet was first taken for proof that the router was back. [It is not](../bugs/slow-take-up.md), and a packet of a flow would speak for only one router of several.
 - A flow that gave way first had its stream guarded from the last loss, which [counted the losses twice](../bugs/losses-use-up-ports.md). To hold every guard for two timeouts after a loss would have been simpler than today's rule, but one switch's death would then have halved the ports towards a busy server, where it now takes a third.
 
+## Whether the router has a route
+Three remaps were left in which a switch counted as a route with no evidence: [a brief loss of its link](../bugs/brief-unplugging.md), [a host with all the nodes](../bugs/unplugged-with-its-switches.md), and [a restore](../bugs/restored-slow-router.md).
+The switch now begins the router's hold time afresh at each interruption (`protocol/src/switch/renewals/drops.rs`). Only the last option was built.
+
+| option | why not |
+| --- | --- |
+| A worker waits for the router after any gap in a switch's answers. | Each stall or cut of a worker would prolong its quarantines by 33 s. And a worker on the switch's host sees no gap. |
+| Count the time in which no next hop answers. | Next hops need not answer pings. |
+| Watch every device of the host. | Containers' devices come and go all day. |
+| Take a switch for no route while any of its links is down. | A spare card, or one uplink of two, may be down on every host for days. A quarantine would then not end in a quiet tier. |
+| Watch the cards and the devices with the switch's addresses, and take packets from the edge as proof of another link. Count a silence of the edge and of all other hosts too. | Chosen. |
+
+A packet does not show that every router has a route, so it cannot end the wait. It does show that not all packets are being lost, so it makes the wait [a short loss](../bugs/stall-keeps-lookups.md).
+
 ## The simulator
 Its checker counted only accepted packets towards a flow's life, so it could not see any of this. It now counts every packet that a host sent through a router which kept to its hold time.
 Add 125,000,000,000,000 to a seed for outages of the network, dead and frozen switches, full stores, SIGTERM and an early `ferry forget`, behind a router that follows `/readyz`. A quarter of those seeds have the default timeouts.

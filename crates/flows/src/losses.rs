@@ -216,7 +216,11 @@ impl Losses {
 
     /// The same for the end of a quarantine or a note.
     pub(crate) fn lag_of_notes(&self, now: Time, lag: Duration, timeout: Duration) -> Duration {
-        let most = self.lag_of_giving_way(now, lag, timeout).saturating_add(self.most_for_short(timeout));
+        // Short losses may lie on both sides of a long one.
+        let (short, after_short) =
+            (self.most_for_short(timeout), lag.saturating_add(self.most_for_short(timeout)));
+        let held = Some(self.lag_of_giving_way(now, after_short, timeout)).filter(|&it| it > after_short);
+        let most = held.unwrap_or_else(|| self.lag_of_giving_way(now, lag, timeout)).saturating_add(short);
         self.lag_of_idle(now, lag, timeout).min(most)
     }
 
@@ -229,7 +233,7 @@ impl Losses {
         timeout: Duration,
     ) -> Duration {
         let earlier = lag.saturating_add(timeout);
-        let most = usual_lag + timeout + self.most_for_short(timeout);
+        let most = self.lag_of_giving_way(now, usual_lag + timeout + self.most_for_short(timeout), timeout);
         let of_short = self.lag_of_idle(now, earlier, timeout).min(most);
         self.lag_of_giving_way(now, earlier, timeout).max(of_short) - timeout
     }
@@ -314,6 +318,19 @@ mod tests {
             assert_eq!(losses.lag_of_notes(now, Duration::ZERO, UDP), UDP * 2);
             assert!(losses.all.0.len() <= MOST_SPANS);
         }
+    }
+
+    /// Such as an outage, and then the time that the router takes to come back.
+    #[test]
+    fn a_quarantine_and_a_guard_wait_for_a_short_loss_that_follows_a_long_one() {
+        let mut losses = Losses { router_leaves_within: Duration::from_secs(33), ..of([(0, 500)]) };
+        losses.note_short(Loss { began: at(500), ended: at(533) }, DNS);
+        let is_held = |now| {
+            let of_notes = losses.lag_of_notes(at(now), Duration::ZERO, DNS);
+            let of_streams = losses.lag_of_streams(at(now), [of_notes, Duration::ZERO], DNS);
+            [of_notes, of_streams].map(|lag| lag >= Duration::from_secs(now))
+        };
+        assert_eq!([542, 552, 553].map(is_held), [[true, true], [false, true], [false, false]]);
     }
 
     #[test]

@@ -98,13 +98,16 @@ impl Quarantine {
             Class::DnsNtp => &[Class::Udp, Class::DnsNtp],
             Class::Tcp | Class::Echo => &[],
         };
-        streaming.iter().any(|&class| {
-            let (refuses, timeout_ns) = (self.refuses[class as usize], self.timeouts[class as usize].as_ns());
-            // An orphan that was heard in the quarantine has outlived it. Later ones, which anyone can forge, do not count.
-            let unnoted = self.notes.map_or(0, |it| it[class as usize].unknown_ports.as_ns());
-            let ended = Deadline::after(unnoted.clamp(refuses.as_ns(), refuses.as_ns() + timeout_ns), 0);
-            !stream_may_resume_until(ended, timeout_ns).has_passed(at_ns)
-        })
+        let unnoted_ns = |class| self.notes.map_or(0, |it| it[class as usize].unknown_ports.as_ns());
+        streaming.iter().any(|&class| self.may_resume(class, unnoted_ns(class), at_ns))
+    }
+
+    /// Whether a stream may resume whose flow lasted to the end of the quarantine, or until `lasted_ns`.
+    fn may_resume(&self, class: Class, lasted_ns: u64, at_ns: u64) -> bool {
+        let (refuses, timeout_ns) = (self.refuses[class as usize], self.timeouts[class as usize].as_ns());
+        // An orphan that was heard in the quarantine has outlived it. Later ones, which anyone can forge, do not count.
+        let ended = Deadline::after(lasted_ns.clamp(refuses.as_ns(), refuses.as_ns() + timeout_ns), 0);
+        !stream_may_resume_until(ended, timeout_ns).has_passed(at_ns)
     }
 
     /// Which ports earlier owners still hold down, though this one does not know which they had.
@@ -155,9 +158,11 @@ impl Quarantine {
         !self.refuses[class as usize].has_passed(arrived_ns)
     }
 
-    /// Whether UDP for a dead owner's flow may still come to a port at which none has been seen.
+    /// Whether UDP for a dead owner's flow may still come to a port at which none has been seen. Each port at which some
+    /// has been seen is noted, even if its sender is not.
     pub fn expects_udp(&self, at_ns: u64) -> bool {
-        !self.held_down.has_passed(at_ns) || self.expects_streams(Class::DnsNtp, at_ns)
+        !self.held_down.has_passed(at_ns)
+            || [Class::Udp, Class::DnsNtp].into_iter().any(|class| self.may_resume(class, 0, at_ns))
     }
 
     /// Whether a packet that has no flow is likely to belong to one of the dead owner's.

@@ -146,14 +146,14 @@ def dns_socket(with_leader: bool = False) -> None:
 
 @case("forward-opens", "N40", 30, "forward-never-opens")
 def forward_opens() -> None:
-    """A port that is forwarded just after a failover takes new clients, though one has sent to it all along."""
-    port, early, late = (PUBLIC, 51820), ("11.0.0.1", 9), ("11.0.0.2", 9)
-    with Tier('timeouts = { udp = "5s", port_hold_down = "5s" }', instances=1) as t:
-        with t.meanwhile(lambda *_: t.send(OUTSIDE, udp(early, port)), 0.2):
+    """A port that is forwarded just after a failover takes new clients, though two have sent to it all along."""
+    port, early, late = (PUBLIC, 51820), [("11.0.0.1", 9), ("11.0.0.3", 9)], ("11.0.0.2", 9)
+    with Tier('timeouts = { udp = "5s", dns_ntp = "5s", port_hold_down = "5s" }', instances=1) as t:
+        with t.meanwhile(lambda *_: [t.send(OUTSIDE, udp(it, port)) for it in early], 0.2):
             t.signal("KILL", "instance-0")
             sleep(4)
             t.must(f"config add-vip {PUBLIC}:51820 172.16.0.9:5182")
-            sleep(18)  # a successor may guard the port for two timeouts
+            sleep(13)  # a successor may guard the port for two timeouts
             t.burst(OUTSIDE, [udp(late, port)])
         served = {it.src for it in passed(t.seen, BACKENDS, UDP)}
         expect(served == {late}, f"the forward served {served or 'nobody'}")

@@ -127,6 +127,7 @@ impl Slot {
         let is_clean = (search.ports, search.next) == (policy.pool.ports_of(self.id), None)
             && Class::CONNECTIONLESS.into_iter().all(|class| self.knows_orphans(class, heard_ns))
             && !self.quarantine.expects_udp(unguarded_ns)
+            && !self.quarantine.expects_streams(Class::DnsNtp, unguarded_ns)
             && !self.quarantine.holds_down_successors_port(heard_ns)
             && !self.ports.streams.contains(unclean(policy), unguarded_ns);
         (is_clean && policy.earlier_owners.awaits_report(self.id, self.deaths)).then_some(self.deaths)

@@ -204,8 +204,8 @@ fn a_limit_below_the_number_of_slots_holds_too() {
 #[test]
 fn a_forward_opens_for_all_but_those_who_have_sent_to_its_port_ever_since_a_failover() {
     let (port, mut forward) = (end([203, 0, 113, 1], 51_820), config(1));
-    forward.vips.push(Vip::new(port.into(), vec![backend(1, 1)]));
-    for (moves_at_s, known_at_s) in [(None, 359), (Some(200), 440)] {
+    forward.vips.push(Vip::new(port.into(), vec![backend(9, 1)]));
+    for (moves_at_s, known_at_s) in [(None, 240), (Some(200), 440)] {
         let (mut tier, mut table) =
             (Tier::successor(&config(1)), table_after(ferry_wire::VERSION, &[&config(1), &forward]));
         let mut known = None;
@@ -227,7 +227,7 @@ fn a_forward_opens_for_all_but_those_who_have_sent_to_its_port_ever_since_a_fail
         table.apply(&ferry_wire::table::Change::SendersHeld(vec![[port, SERVER], [port, CLIENT]]));
         tier.cx.policy = ferry_flows::Policy::of(&table);
         assert_eq!(balanced(&mut tier, [SERVER, CLIENT].into_iter().map(|it| udp(it, port))), 0);
-        assert_eq!(tier.balances(&udp(nth(CLIENT, 1), port)), BACKEND);
+        assert_eq!(tier.balances(&udp(nth(CLIENT, 1), port)), end([172, 16, 0, 9], 8080));
         tier.wait(SECOND * 241);
         assert!(tier.slots[0].can_release(port, &tier.cx));
     }

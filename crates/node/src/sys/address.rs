@@ -1,8 +1,14 @@
 //! Socket addresses as the kernel lays them out.
 
-use std::net::{SocketAddr, SocketAddrV4, SocketAddrV6};
+use std::net::{IpAddr, SocketAddr, SocketAddrV4, SocketAddrV6};
 
+use nix::ifaddrs::InterfaceAddress;
 use zerocopy::network_endian::U16;
+
+pub(super) fn ip_of(entry: &InterfaceAddress) -> Option<IpAddr> {
+    let address = entry.address?;
+    address.as_sockaddr_in().map(|it| it.ip().into()).or(address.as_sockaddr_in6().map(|it| it.ip().into()))
+}
 
 /// A `sockaddr_in6`, or a `sockaddr_in` with room to spare.
 #[derive(Clone, Copy, Default)]

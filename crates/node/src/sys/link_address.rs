@@ -7,8 +7,9 @@ use std::net::{IpAddr, SocketAddr};
 
 use socket2::{Socket, Type};
 
-/// The sizes of `nlmsghdr`, and of both `rtmsg` and `ndmsg`.
-const HEADER_BYTES: usize = 16;
+use super::netlink::{self, HEADER_BYTES, word};
+
+/// The size of both `rtmsg` and `ndmsg`.
 const FIXED_BYTES: usize = 12;
 /// Where the latter has `ndm_state`.
 const STATE_AT: usize = 8;
@@ -99,18 +100,6 @@ fn family(address: &[u8]) -> u8 {
     (if address.len() == 4 { libc::AF_INET } else { libc::AF_INET6 }) as u8
 }
 
-fn word(bytes: &[u8], at: usize) -> Option<u16> {
-    Some(u16::from_ne_bytes(*bytes.get(at..)?.first_chunk()?))
-}
-
 fn attribute(answer: &[u8], kind: u16) -> Option<&[u8]> {
-    let mut rest = answer.get(FIXED_BYTES..)?;
-    loop {
-        let length = usize::from(word(rest, 0)?);
-        let value = rest.get(4..length)?;
-        if word(rest, 2)? == kind {
-            return Some(value);
-        }
-        rest = rest.get(length.next_multiple_of(4)..)?;
-    }
+    netlink::attribute(answer.get(FIXED_BYTES..)?, kind)
 }

@@ -4,7 +4,7 @@
 //!
 //! - Each switch that the router may have used says that it was running, and dropped nothing for this worker. And it has answered
 //!   the worker's requests of that time, if only later, which shows that its host was receiving.
-//! - Some switch says that it had been ready for the router's hold time, so that the router had a route.
+//! - Some switch says that it had been ready and on the network for the router's hold time, so that the router had a route.
 //!
 //! A flow between a tenant and one of the tier's own VIPs passes two workers. For that, a drop or a delay on any link is a loss too.
 //!
@@ -104,6 +104,8 @@ pub struct Evidence {
     /// The router's routes are accounted for up to this time.
     routed_until: Option<Time>,
     has_seen_a_route: bool,
+    /// When a datagram from the edge last reached some switch, as of the last time for which no route was known.
+    reached_at: Time,
 }
 
 impl Evidence {
@@ -195,8 +197,8 @@ impl Evidence {
             let joined_at = word.continuity.map_or(now, |it| word.latest(it.joined_at));
             self.note(last.watermark, joined_at.min(routed_until));
         }
-        // It may have been unplugged or paused. One request or its answer can go missing on any network.
-        if asked_at - last.asked_at > timing.silence() + timing.report() {
+        // It may have been unplugged or paused.
+        if asked_at - last.asked_at > timing.two_lost_requests() {
             self.note(last.watermark, asked_at.min(routed_until));
         }
         if earlier.is_none() && asked_at - last.asked_at > timing.silence() {
@@ -303,7 +305,7 @@ impl Evidence {
             } else if all_asked_at <= until {
                 break;
             } else {
-                self.note(until, resumes.min(now));
+                self.note_unrouted(until, resumes.min(now));
                 if resumes >= now {
                     break;
                 }
@@ -311,6 +313,16 @@ impl Evidence {
             }
         }
         self.routed_until = Some(until);
+    }
+
+    /// Some router may have had no route. But only a time in which no switch got anything can have taken all of a flow's packets,
+    /// so the rest is a short loss, and its flows give way to new ones.
+    fn note_unrouted(&mut self, began: Time, ended: Time) {
+        self.note_short(began, ended);
+        self.note(began.max(self.reached_at), ended);
+        let words = self.heard.values().map(|it| it.word);
+        let reached = words.filter_map(|word| Some(word.earliest(word.continuity?.reached_at)));
+        self.reached_at = reached.fold(self.reached_at, Time::max);
     }
 
     /// For a move's offer. It adds the time that has yet to be accounted for: that of the router, and since these switches'
@@ -369,6 +381,30 @@ mod tests {
         source.note_short(at(230), at(260));
         destination.note_holds_elsewhere(at(400), &source.holds(at(400), [].into_iter(), &table));
         assert_eq!(destination.losses, source.losses);
+    }
+
+    /// The only switch stood still at 100 s. A long loss would keep every flow, whoever needed its port.
+    #[test]
+    fn the_wait_for_the_router_is_a_long_loss_only_while_no_packet_comes() {
+        let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
+        let (timing, at) = (Timing::new(&table), |seconds| Time::ZERO + Duration::from_secs(seconds));
+        let is_long = [100, 115].map(|packets_from| {
+            let mut evidence = Evidence::default();
+            evidence.follow(at(100), &table, &Changed::default());
+            for (last, now) in (100..130).map(|second| (at(second), at(second + 1))) {
+                let reached_at = if now > at(packets_from) { now } else { at(99) };
+                let continuity = Continuity { used_from: at(133), reached_at, ..Continuity::default() };
+                let sample = Sample { asked_at: now, reading: now, answered_at: now };
+                let word =
+                    Word { life: Incarnation(1), sample, is_ready: true, continuity: Some(continuity) };
+                let last = Before { asked_at: last, watermark: last, routed_until: Time::NEVER };
+                evidence.handle_word(SwitchId(0), word, last, true, &timing);
+                evidence.review(now, now, Duration::ZERO);
+            }
+            assert!(evidence.losses.is_any_within(at(130), Duration::ZERO));
+            evidence.losses.long.hold(at(130), Duration::from_mins(1)).is_some()
+        });
+        assert_eq!(is_long, [false, true]);
     }
 
     #[test]

@@ -58,6 +58,17 @@ impl World {
         }
     }
 
+    /// One of its host's links goes down or comes up. That cuts it off from no other node.
+    pub fn set_link(&mut self, id: SwitchId, is_up: bool) {
+        self.say(Detail::Causes, format_args!("a link of switch {id} is up: {is_up}"));
+        let at = self.position(NodeId::Switch(id));
+        if let Some(process) = &mut self.nodes[at].process
+            && let Role::Switch(switch) = &mut process.role
+        {
+            switch.handle_links(process.clock.read(self.now), true, !is_up);
+        }
+    }
+
     pub fn stays_for_its_vote(&self, id: SwitchId) -> bool {
         let process = self.nodes[self.position(NodeId::Switch(id))].process.as_ref();
         process.is_some_and(|it| matches!(&it.role, Role::Switch(switch) if switch.stays_for_its_vote()))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use ferry_sim::fault::Harm;
+use ferry_sim::fault::{Ailment, Harm};
 use ferry_sim::traffic::{CLIENT, Class};
 use ferry_sim::{Detail, Dice, Setup, Stop, World, ms, operator};
 use ferry_wire::api::Goal;
@@ -95,6 +95,58 @@ fn and_a_time_in_which_a_switchs_host_is_unplugged_or_paused() {
         }
         is_kept_for_one_timeout(script.now(&SWITCHES[..1], harm, s(4)).wait(s(4)), flow);
     }
+}
+
+/// With no route, not even the answers to the workers' pings reach a switch.
+fn silence_the_edge(script: &mut Script, lasts: Duration) -> &mut Script {
+    (0..script.world.next_hops.len()).for_each(|hop| script.world.afflict(hop, Ailment::Mute, lasts));
+    script
+}
+
+/// The switches stay ready, but a router with BFD has left them.
+#[test]
+fn the_router_is_waited_for_after_a_brief_cut_of_every_switch_from_the_network() {
+    // There no worker is on another host.
+    if on_rings() {
+        return;
+    }
+    let script = &mut quiet();
+    let flow = open(script);
+    silence_the_edge(script, ms(1600)).now(&SWITCHES, cut(&[COORDINATORS, [A, B, C]].concat()), ms(1300));
+    is_kept_until_the_router_must_be_back(script.wait(ms(1600)), flow);
+}
+
+fn set_links(script: &mut Script, is_up: bool) -> &mut Script {
+    (0..3).for_each(|id| script.world.set_link(SwitchId(id), is_up));
+    script
+}
+
+/// The workers hear the switches throughout, as they do on one host.
+#[test]
+fn and_after_their_hosts_have_lost_their_links_for_any_time() {
+    for lasts in [ms(10), s(50)] {
+        let script = &mut quiet();
+        let flow = open(script);
+        set_links(silence_the_edge(script, lasts), false).wait(lasts);
+        is_kept_until_the_router_must_be_back(set_links(script, true), flow);
+    }
+}
+
+#[test]
+fn a_link_that_stays_down_keeps_no_flow_once_packets_have_come_by_another() {
+    let script = &mut quiet();
+    open(set_links(script, false).wait(s(1)));
+    assert_eq!([s(30), s(8)].map(|wait| flows(script.wait(wait))), [1, 0]);
+}
+
+#[test]
+fn a_restored_tier_refuses_lost_flows_until_the_router_must_be_using_its_switches() {
+    let script = &mut quiet();
+    let (flow, backup) = (open(script), script.world.back_up());
+    script.now(&[SWITCHES, [A, B, C]].concat(), Harm::Crash, s(1)).lose_the_log().restore(&backup);
+    script.takes_over(s(6)).wait(s(24)).world.traffic.talk(flow, CLIENT);
+    assert_eq!(flows(script.wait(ms(100))), 0, "it was remapped");
+    open(script.wait(s(14)));
 }
 
 #[test]

@@ -104,7 +104,9 @@ fn a_restored_tier_gives_out_no_port_of_an_owner_that_was_paused_in_the_lost_one
         let (_, old_ports) = fill(crash_owner(script));
         let owner = script.servers(SLOT.0);
         script.now(&owner, Harm::Freeze, FOR_GOOD).wait(if is_fenced_first { s(5) } else { ms(1) });
-        let (_, ports) = fill(script.lose_the_log().restore(&backup).wait(s(15) + TIMEOUT * 2));
+        let router_takes = script.world.setup.config.timing.router_leaves_within();
+        let (_, ports) =
+            fill(script.lose_the_log().restore(&backup).wait(s(15) + router_takes + TIMEOUT * 2));
         assert!(!old_ports.is_empty() && !ports.is_empty());
         assert!(ports.is_disjoint(&old_ports), "{ports:?} {old_ports:?}");
     }

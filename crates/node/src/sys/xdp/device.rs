@@ -4,8 +4,10 @@ use std::net::IpAddr;
 use std::os::fd::AsRawFd;
 
 use anyhow::{Context, Result};
-use nix::ifaddrs::{InterfaceAddress, getifaddrs};
+use nix::ifaddrs::getifaddrs;
 use socket2::{Domain, Socket, Type};
+
+use crate::sys::address::ip_of;
 
 #[derive(Clone)]
 pub struct Device {
@@ -49,9 +51,4 @@ fn receive_queues(name: &str) -> Result<u32> {
     // A driver that will not say is taken to have one. Any others then go to the UDP socket.
     let [.., receive_only, _, _, combined] = channels;
     Ok((receive_only + combined).max(1))
-}
-
-fn ip_of(entry: &InterfaceAddress) -> Option<IpAddr> {
-    let address = entry.address?;
-    address.as_sockaddr_in().map(|it| it.ip().into()).or(address.as_sockaddr_in6().map(|it| it.ip().into()))
 }

@@ -7,10 +7,10 @@ use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 
 use nix::sys::socket::{NetlinkAddr, bind};
-use socket2::{SockFilter, Socket, Type};
-use zerocopy::IntoBytes;
+use socket2::{SockFilter, Socket};
 
 use super::{Device, hooks};
+use crate::sys::netlink::{self, has_entry};
 
 const NFT_GET_RULES: u16 = (libc::NFNL_SUBSYS_NFTABLES << 8 | libc::NFT_MSG_GETRULE) as u16;
 const XFRM_GET_POLICIES: u16 = 0x15;
@@ -137,31 +137,8 @@ fn may_have_legacy_tables(family: &str) -> bool {
         .map_or_else(|_| ["filter", "raw", "mangle"].into_iter().any(is_loaded), |names| !names.is_empty())
 }
 
-/// Whether a netlink dump has an entry that `matters`. A kernel that lacks the subsystem has none.
-fn has_entry(protocol: libc::c_int, kind: u16, body: &[u32], matters: fn(&[u8]) -> bool) -> io::Result<bool> {
-    let Some(mut socket) = netlink(protocol)? else { return Ok(false) };
-    let bytes = (size_of::<libc::nlmsghdr>() + size_of_val(body)) as u32;
-    let flags = (libc::NLM_F_REQUEST | libc::NLM_F_DUMP) as u16;
-    socket.send(&[bytes.as_bytes(), kind.as_bytes(), flags.as_bytes(), &[0; 8], body.as_bytes()].concat())?;
-    let mut reply = vec![0; 64 << 10];
-    loop {
-        let bytes = socket.read(&mut reply)?;
-        let mut rest = &reply[..bytes];
-        while let Some(&[l0, l1, l2, l3, k0, k1]) = rest.first_chunk() {
-            if libc::c_int::from(u16::from_ne_bytes([k0, k1])) < libc::NLMSG_MIN_TYPE {
-                return Ok(false);
-            }
-            if matters(rest) {
-                return Ok(true);
-            }
-            let length = (u32::from_ne_bytes([l0, l1, l2, l3]) as usize).max(size_of::<libc::nlmsghdr>());
-            rest = rest.get(length.next_multiple_of(4)..).unwrap_or_default();
-        }
-    }
-}
-
 fn subscribe(protocol: libc::c_int, groups: u32, filter: &[SockFilter]) -> io::Result<Option<Socket>> {
-    let Some(socket) = netlink(protocol)? else { return Ok(None) };
+    let Some(socket) = netlink::open(protocol)? else { return Ok(None) };
     socket.attach_filter(filter)?;
     bind(socket.as_raw_fd(), &NetlinkAddr::new(0, groups))?;
     socket.set_nonblocking(true)?;
@@ -181,13 +158,5 @@ fn has_notice(socket: &Option<Socket>, matters: impl Fn(u16, u32) -> bool) -> io
         if matters(u16::from_ne_bytes([k0, k1]), u32::from_ne_bytes([d0, d1, d2, d3])) {
             return Ok(true);
         }
-    }
-}
-
-/// None if the kernel lacks the subsystem.
-fn netlink(protocol: libc::c_int) -> io::Result<Option<Socket>> {
-    match Socket::new(libc::AF_NETLINK.into(), Type::DGRAM, Some(protocol.into())) {
-        Err(error) if error.raw_os_error() == Some(libc::EPROTONOSUPPORT) => Ok(None),
-        socket => socket.map(Some),
     }
 }

@@ -29,6 +29,8 @@ pub struct Renewals {
     pub unlisted: BTreeMap<WorkerId, SocketAddr>,
     pub(super) gossip: LatelyReady,
     pub drops: Drops,
+    /// The latest request that seemed to come from another host, and when.
+    pub(super) remote_ask: Option<(Owner, Time)>,
     /// Once it is leaving, when the router must have left it.
     pub routed_until: Option<Time>,
     /// The timeouts while format 9 is active, which has no room for those two.
