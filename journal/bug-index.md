@@ -473,7 +473,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Ports, lookups and their quarantine
 
-- [brief-unplugging](bugs/brief-unplugging.md) (**open**): a switch that stays ready through a brief loss of its link counts as a route throughout
 - [crowded-stream](bugs/crowded-stream.md): a flood makes a dead instance's streams reach other tenants
 - [dear-refusal](bugs/dear-refusal.md): once the pool had grown, each refusal of a port cost eight times as much
 - [dns-socket-remapped](bugs/dns-socket-remapped.md): a long-lived DNS or NTP socket gets a new port after a failover
@@ -494,10 +493,8 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [quota-after-move](bugs/quota-after-move.md): each move gave a tenant its quota of ports afresh
 - [real-dns-after-failover](bugs/real-dns-after-failover.md): After a failover, some real DNS and NTP is refused for as long as other UDP
 - [refused-too-long](bugs/refused-too-long.md) (**open**): some simulated runs refuse new flows for longer than the quarantine
-- [restored-slow-router](bugs/restored-slow-router.md) (**open**): a restored tier's switches count as its first routes
 - [second-answer](bugs/second-answer.md): a very late second answer to a query could reach another client
 - [shared-refusal-notes](bugs/shared-refusal-notes.md): one flood could use up a successor's notes of whom it has refused
-- [stall-keeps-lookups](bugs/stall-keeps-lookups.md) (**open**): the wait for the router is a long loss, so no lookup gives way in it
 - [stalled-stream](bugs/stalled-stream.md): after a switch has stalled, a server's stream reaches another tenant
 - [stray-after-move](bugs/stray-after-move.md): Long after a failover, a stray that followed a move barred its server
 - [stream-after-query](bugs/stream-after-query.md): a server that streamed after a lookup had ended reached the port's next tenant
@@ -505,7 +502,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [two-dns-vips](bugs/two-dns-vips.md): Tenants' lookups at a DNS VIP are refused if another VIP shares its backend
 - [udp-after-death](bugs/udp-after-death.md) (**limit**): after a death, a tier with room refuses new UDP
 - [unexplained-mappings](bugs/unexplained-mappings.md) (**open**): two checks saw mappings that they could not account for
-- [unplugged-with-its-switches](bugs/unplugged-with-its-switches.md) (**open**): a switch's answers show nothing if they never leave the host
 
 ## Sizing and the planner
 
@@ -649,6 +645,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [short-guards](bugs/short-guards.md): after a failover and a second event, a paused stream was guarded for one timeout and not two
 - [silent-switch](bugs/silent-switch.md): the tier has to guess what a silent switch has been sent
 - [slow-link-doubt](bugs/slow-link-doubt.md): behind a slow link, ever more replies were refused as doubtful
+- [stall-keeps-lookups](bugs/stall-keeps-lookups.md): the wait for the router was a long loss, so no lookup gave way in it
 - [udp-refused-with-no-leader](bugs/udp-refused-with-no-leader.md) (**open**): beside a dead switch and a dead instance, a tier with no leader refuses new UDP
 - [unknown-switch](bugs/unknown-switch.md): one partition ends a flow whose packet arrived in time
 
@@ -738,6 +735,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 
 ## Other
 
+- [brief-unplugging](bugs/brief-unplugging.md): a switch that stays ready through a brief loss of its link counted as a route throughout
 - [checked-by-later-format](bugs/checked-by-later-format.md): during an upgrade a change was checked by the rules of the next format
 - [confirmation-forgotten](bugs/confirmation-forgotten.md): a confirmation was answered, and then lost with its leader
 - [covered-port](bugs/covered-port.md): one VIP's churn of backends barred UDP at unrelated VIPs after every failover
@@ -762,6 +760,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [put-back-at-once](bugs/put-back-at-once.md): copies revive a fenced owner within its successor's last lease
 - [rack-collapse](bugs/rack-collapse.md) (**open**): with no scheduler, a failover leaves a standing overload
 - [restore-drops-bill](bugs/restore-drops-bill.md): a restore or a fence threw away what the nodes had counted
+- [restored-slow-router](bugs/restored-slow-router.md): a restored tier's switches counted as its first routes
 - [rig-restarts-early](bugs/rig-restarts-early.md): the promises' rig started a node again while the old process still had its port
 - [shed-on-a-stale-word](bugs/shed-on-a-stale-word.md): a switch shed packets on a dead worker's late acknowledgement
 - [slow-take-up](bugs/slow-take-up.md): the router was taken to have a route before it must have had one
@@ -771,5 +770,6 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [stretched-round](bugs/stretched-round.md): A round of requests for leases is stretched when switches join
 - [unpaged-refusals](bugs/unpaged-refusals.md): nobody was paged while all new connections were refused
 - [unplugged-switch](bugs/unplugged-switch.md): a switch whose host had lost its link came back, and said that it had dropped nothing
+- [unplugged-with-its-switches](bugs/unplugged-with-its-switches.md): a switch's answers show nothing if they never leave the host
 - [vip-inherits-bill](bugs/vip-inherits-bill.md): a new VIP had a removed one's totals
 - [woken-lost-log](bugs/woken-lost-log.md): a restored tier gave out the ports of an owner that was only paused
