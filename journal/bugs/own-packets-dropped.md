@@ -15,7 +15,7 @@ A worker dropped whatever had waited 20 ms for a full link, and acted as if its 
 A datagram that has a packet of the tier's own is not dropped at a full link. While a link is known to be full, such packets share no bundle with those of flows, so the queue stays short.
 And a backend's silence ends no connection while the worker has lately dropped packets at a full link, just as while the tier sheds.
 
-Run again, no client was remapped untold. One backend [was still listed as down for a moment](slow-to-drop.md).
+Run again, no client was remapped untold. One backend [was still listed as down for a moment](checks-behind-queue.md).
 
 ## Cost
 Those packets go ahead of flows' packets that would otherwise have fitted. If they alone are more than the link carries, they are dropped after 5 s.

@@ -2,10 +2,10 @@
 status = "open"
 severity = "low"
 breaks = ["D36"]
-harm = "wrong answer"
-summary = "A link to a next hop that has just become full queues packets for a second or more, and a healthy backend behind it can be listed as down."
+harm = "delay"
+summary = "A link to a next hop that has just become full queues packets for a second or more before it drops any."
 when = "Traffic first exceeds the link from an instance to a next hop."
-effect = "That next hop's packets queue for a second or more before any is dropped. A healthy backend behind that link can be listed as down for a moment, and its clients lose their affinity."
+effect = "That next hop's packets queue for a second or more before any is dropped, and for up to 5 s if the traffic comes in bursts."
 remedy = "Give the link room for the peak."
 +++
 
@@ -20,8 +20,7 @@ It can take longer. At 950b9b53 `full-link:drain`, which offers a fifth too much
 In six more runs beside builds, with that condition taken out, packets waited for 400 to 480 ms. Three had dropped none after 3 s, and all six kept their order. The sender fell up to 4% behind there, and each pause of it may let the queue shrink at a look (reasoned).
 Without builds, eight runs at 950b9b53 had dropped 555 to 749 by then, and eight at 6604b81c 221 to 796.
 
-Health checks [are no longer dropped](own-packets-dropped.md) at a full link. But with the link to four healthy backends offered twice its rate, one was still listed as down in 2 of 120 looks, and 17 of 100 clients lost their affinity.
-That its checks timed out in this first long queue is inferred, and was not traced.
+Health checks wait in that queue too, but [no longer fail for it](checks-behind-queue.md).
 
 ## Cause
 A path drops only once its queue has not shrunk at four looks running, 250 ms apart. Until then a worker cannot tell too much traffic from the burst that ends a hold or a stall, which it must not drop.

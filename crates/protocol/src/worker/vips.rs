@@ -86,6 +86,7 @@ impl Handler<'_> {
         }
         if now >= vips.counts_at {
             vips.counts_at = now + COUNTS_EVERY;
+            vips.forget_slow_links(now);
             cx.vip_counts
                 .take()
                 .into_iter()
@@ -150,7 +151,7 @@ impl Handler<'_> {
     }
 
     fn time_out_check(&mut self, ends: Ends) {
-        let State { vips, slots, cx, .. } = &mut *self.state;
+        let State { vips, slots, cx, egress, .. } = &mut *self.state;
         let unfinished = vips.running.remove(&ends).filter(|check| check.connection.result.is_none());
         let Some(Check { order, attempts, began_at, slot, placement, mut connection }) = unfinished else {
             return;
@@ -172,7 +173,9 @@ impl Handler<'_> {
         // A switch tells of shedding with its packets, and so sooner than of any other loss, and in every format.
         let may_be_lost = vips.shed_at >= began_at || cx.losses.is_any_within(self.now, self.now - began_at);
         // The backlog of an outage leaves at once, and the check may have queued behind that beyond the tier.
-        let may_be_late = began_at < vips.backlog_clears_at;
+        // Or it may have waited on this host, for a link that has more traffic than it carries.
+        let may_be_late = began_at < vips.backlog_clears_at
+            || egress.next_hop(ends.0, slot, ends.1.ip()).is_ok_and(|via| vips.has_been_slow(via, began_at));
         // Each round's check may be waiting to be made again, so if those could fail, one bad moment would count for them all.
         if attempts == MOST_ATTEMPTS || attempts == 1 && !(is_up && (may_be_lost || may_be_late)) {
             vips.results.push((order.backend, result));

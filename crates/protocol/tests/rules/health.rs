@@ -1,6 +1,7 @@
 //! A backend's health is judged by the backend alone.
 
 use std::net::SocketAddr;
+use std::time::Duration;
 
 use ferry_protocol::{Machine, Switch, Work, Worker};
 use ferry_wire::config::{CheckResult, VipNews};
@@ -44,6 +45,8 @@ struct Scene {
     sheds_for_s: u32,
     /// For how many seconds more the leader hands out a check in each.
     later_rounds: u32,
+    /// In the first three seconds, packets for the next hop at this port wait so long for their link.
+    link_wait: Option<(u16, Duration)>,
     /// Whether the configuration changes in each second.
     is_edited: bool,
     /// Half a second before this round, the leader logs that it is down.
@@ -109,6 +112,9 @@ fn results_of(scene: Scene) -> Vec<(CheckResult, u32)> {
             Header::Bundle { mark: 0, strain: Strain::default(), demand, sent_us: 0 }.write(&mut word);
             worker.handle_datagram(tier.now, of_switch, &word);
         }
+        if let Some((port, waited)) = scene.link_wait.filter(|_| (300..590).contains(&step)) {
+            worker.handle_wait_for_link(tier.now, address(port), waited);
+        }
         worker.work_off(tier.now);
         if sheds_for_s > 0 {
             let (on_moves, neighbours) = Default::default();
@@ -167,6 +173,18 @@ fn a_check_does_not_time_out_while_its_answer_may_be_in_a_backlog() {
 fn nor_while_it_may_be_behind_that_backlog_beyond_the_tier() {
     let results = results_of(Scene { cut_for: 150, later_rounds: 2, lasts_s: 4, ..Scene::default() });
     assert_eq!(results, [(CheckResult::TimedOut, 3)]);
+}
+
+#[test]
+fn nor_while_it_may_be_waiting_for_the_link_to_its_own_next_hop() {
+    let timeouts = |link_wait| {
+        let results = results_of(Scene { link_wait, later_rounds: 4, lasts_s: 6, ..Scene::default() });
+        Vec::from_iter(results.iter().map(|it| it.1))
+    };
+    assert_eq!(timeouts(Some((4789, ms(300)))), [4, 5]);
+    for harmless in [(4789, ms(30)), (4790, ms(3000))] {
+        assert_eq!(timeouts(Some(harmless)), [1, 2, 3, 4, 5]);
+    }
 }
 
 #[test]

@@ -182,12 +182,18 @@ impl<S: Socket> Egress<S> {
             if now < out.leased_until {
                 wake = wake.min(path.queue.wake_at(now));
             }
+            let mut waited = path.queue.longest_wait(self.link_time);
             if let Some([queued, on_host]) = path.queue.find_barrier_pings(now, || socket.queued_bytes()) {
                 machine.handle_unsent_barrier_pings(
                     id,
                     if awaits_neighbour { Time::NEVER } else { queued },
                     on_host,
                 );
+                // Only a barrier ping shows how long the kernel's queue is.
+                waited = waited.max(now - on_host);
+            }
+            if !waited.is_zero() && !awaits_neighbour {
+                machine.handle_wait_for_link(now, id.via, waited);
             }
             if barrier_pings > 0 {
                 self.on_barrier_pings += (clock() - now) * barrier_pings / datagrams.max(barrier_pings);

@@ -83,6 +83,11 @@ impl Queue {
         self.bytes
     }
 
+    /// Of the oldest datagram that is still here.
+    pub fn longest_wait(&self, link_time: Time) -> Duration {
+        self.datagrams.front().map_or(Duration::ZERO, |oldest| link_time - oldest.link_time)
+    }
+
     pub fn is_busy(&self) -> bool {
         !(self.datagrams.is_empty() && self.barrier_pings.is_empty())
     }

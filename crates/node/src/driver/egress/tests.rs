@@ -139,9 +139,10 @@ impl Socket for Fake {
     }
 }
 
-/// What the egress last said of its barrier pings, and how many packets it has said were sent and were dropped.
+/// What the egress last said of its barrier pings, how many packets it has said were sent and were dropped, and the longest
+/// wait for the link that it has told of.
 #[derive(Default)]
-struct Told(Option<[bool; 2]>, [usize; 2]);
+struct Told(Option<[bool; 2]>, [usize; 2], Duration);
 
 impl Machine for Told {
     fn handle_message(&mut self, _: Time, _: NodeId, _: Message) {}
@@ -152,6 +153,10 @@ impl Machine for Told {
 
     fn handle_unsent(&mut self, charges: &[Charge], _: &'static str) {
         self.1[1] += charges.len();
+    }
+
+    fn handle_wait_for_link(&mut self, _: Time, _: SocketAddr, waited: Duration) {
+        self.2 = self.2.max(waited);
     }
 
     fn handle_unsent_barrier_pings(&mut self, _: EgressPath, queued_since: Time, on_host_since: Time) {
@@ -330,6 +335,22 @@ fn a_link_that_is_full_soon_keeps_a_short_queue_and_later_takes_bursts_again() {
         let dropped = bench.run(ms(1500), 50).egress.dropped;
         assert_eq!(bench.give(10_000).run(ms(500), 50).egress.dropped, dropped);
     }
+}
+
+#[test]
+fn the_worker_is_told_how_long_packets_wait_for_a_link_in_its_own_queue_or_the_kernels() {
+    assert_eq!(Bench::new(&[0]).run(ms(500), 90).told.2, Duration::ZERO);
+    let mut bench = Bench::new(&[1]);
+    let delay = bench.run(ms(800), 200).last_delay;
+    assert!(
+        delay > ms(350) && delay.abs_diff(bench.told.2) < ms(20),
+        "{delay:?}, told as {:?}",
+        bench.told.2
+    );
+    let mut bench = Bench::new(&[0]);
+    bench.link_packets = 1;
+    bench.give(40).mark().run(ms(100), 0);
+    assert!(bench.told.2.abs_diff(ms(40)) < ms(3), "{:?}", bench.told.2);
 }
 
 // Known issue: journal/bugs/slow-to-drop.md

@@ -39,6 +39,8 @@ pub struct VipWatch {
     pub(super) backlog_seen_at: Time,
     /// A network that only just carries the traffic needs as long for a backlog as that has waited.
     pub(super) backlog_clears_at: Time,
+    /// When the link to each next hop last kept a packet waiting for half of that fair time. An HTTP check takes it twice.
+    slow_links: BTreeMap<SocketAddr, Time>,
     /// When the switches were last known to shed this worker's packets.
     pub(super) shed_at: Time,
     pub(super) step_at: Time,
@@ -104,6 +106,21 @@ impl VipWatch {
             (self.backlog_seen_at, self.backlog_clears_at) = (now, self.backlog_clears_at.max(now + waited));
         }
         self.handle_answer(from, packet).is_some()
+    }
+
+    pub fn note_wait_for_link(&mut self, now: Time, via: SocketAddr, waited: Duration) {
+        if self.is_checking() && waited > self.longest_fair_wait / 2 {
+            self.slow_links.insert(via, now);
+        }
+    }
+
+    pub(super) fn has_been_slow(&self, via: SocketAddr, since: Time) -> bool {
+        self.slow_links.get(&via).is_some_and(|&at| at >= since)
+    }
+
+    /// Those that no check under way has met.
+    pub(super) fn forget_slow_links(&mut self, now: Time) {
+        self.slow_links.retain(|_, at| now - *at <= self.longest_fair_wait * 4);
     }
 
     /// Whether any packet may be the answer to a health check.
