@@ -99,6 +99,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-health](bugs/backlog-health.md): healthy backends were marked down after an outage
 - [check-never-acks](bugs/check-never-acks.md): an HTTP check takes out a healthy backend whose status comes in a second write
 - [check-without-push](bugs/check-without-push.md): an HTTP check fails at a backend that waits for PSH
+- [checks-behind-queue](bugs/checks-behind-queue.md): healthy backends were listed as down while their checks waited for a full link
 - [checks-starved](bugs/checks-starved.md): repeats of silent backends' checks kept other backends from being checked
 - [dear-large-vip](bugs/dear-large-vip.md) (**open**): each new flow at a VIP hashes all its backends
 - [early-hints](bugs/early-hints.md): a check failed on `103 Early Hints`
@@ -108,7 +109,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [forwarded-hold-down](bugs/forwarded-hold-down.md): a new port forward ignored its port's hold-downs
 - [gone-stream-after-death](bugs/gone-stream-after-death.md): After a failover, a removed backend's UDP stream reaches its former client from the pool
 - [hairpin-renumbered](bugs/hairpin-renumbered.md): a backend was shown a public port that another tenant's flow had
-- [health-after-cut](bugs/health-after-cut.md) (**open**): healthy backends are sometimes still marked down after an outage
+- [health-after-cut](bugs/health-after-cut.md): healthy backends were sometimes still marked down after an outage
 - [health-forgotten](bugs/health-forgotten.md): a change of protocol put a failing backend back to use
 - [kill-default-forward](bugs/kill-default-forward.md): `--tenant default` misses connections through that tenant's forwards
 - [kill-default-tenant](bugs/kill-default-tenant.md): `ferry flow kill --tenant default` ends the backends' own connections
