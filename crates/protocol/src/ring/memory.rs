@@ -58,6 +58,11 @@ pub struct Copies {
     pub load: fn(&[AtomicU64], &mut Vec<u8>),
     /// Stores as many words as both have.
     pub store: fn(&[AtomicU64], &[[u8; WORD_BYTES]]),
+    /// Stores a packet, padded with zeros, at the end of the words. The one or two words before it get the last of its label.
+    /// It may bypass the cache, with stores that even a release does not order.
+    pub stream: fn(&[AtomicU64], (u64, u64), &[u8]),
+    /// Orders all that this thread has streamed before its next store.
+    pub end_streams: fn(),
 }
 
 impl Copies {
@@ -66,6 +71,10 @@ impl Copies {
             out.extend(words.iter().flat_map(|word| word.load(Ordering::Relaxed).to_ne_bytes()))
         },
         store: store_by_words,
+        stream: |words, label, packet| {
+            Self::store_entry(words, label, packet, |word, value| word.store(value, Ordering::Relaxed))
+        },
+        end_streams: || {},
     };
 }
 

@@ -106,6 +106,28 @@ impl<'a> Runs<'a> {
         at.after((LABEL_WORDS + words) as u64)
     }
 
+    /// The same, with [stores that bypass the cache](Copies::stream) unless the entry wraps around the ring's end.
+    #[inline(always)]
+    pub fn stream_entry(self, at: Position, label: Label, packet: &[u8]) -> Position {
+        let (start, words) = (self.index(at), LABEL_WORDS + packet.len().div_ceil(WORD_BYTES));
+        let Some(room) = self.words.get(start..start + words) else {
+            return self.write_wrapping_entry(at, label, packet);
+        };
+        let [first, second] = label.entry_header(packet.len()).map(u64::from_ne_bytes);
+        // A lap's first word shares its line with the ring's header, which should stay in the cache until it is published.
+        let is_in_header = start == RUN_WORDS as usize;
+        if is_in_header {
+            room[0].store(first, Ordering::Relaxed);
+        }
+        (self.copies.stream)(&room[usize::from(is_in_header)..], (first, second), packet);
+        at.after(words as u64)
+    }
+
+    #[cold]
+    fn write_wrapping_entry(self, at: Position, label: Label, packet: &[u8]) -> Position {
+        self.write_entry(at, label, packet)
+    }
+
     #[inline(always)]
     fn store(self, at: Position, bytes: [u8; WORD_BYTES]) {
         self.word(at).store(u64::from_ne_bytes(bytes), Ordering::Relaxed);
@@ -142,6 +164,33 @@ impl<'a> Runs<'a> {
             (self.copies.load)(words, out);
         }
         out.truncate(end);
+    }
+}
+
+impl Copies {
+    /// Does what [`Copies::stream`] must, by means of a function that stores one word.
+    #[inline(always)]
+    pub fn store_entry(
+        words: &[AtomicU64],
+        label: (u64, u64),
+        packet: &[u8],
+        store: impl Fn(&AtomicU64, u64),
+    ) {
+        let (for_label, room) = words.split_at(words.len() - packet.len().div_ceil(WORD_BYTES));
+        if let [first, _] = for_label {
+            store(first, label.0);
+        }
+        for_label.last().inspect(|second| store(second, label.1));
+        let Some((last, room)) = room.split_last() else { return };
+        let whole = &packet.as_chunks().0[..room.len()];
+        let copy = |room: &[AtomicU64], whole: &[[u8; WORD_BYTES]]| {
+            room.iter().zip(whole).for_each(|(word, &bytes)| store(word, u64::from_ne_bytes(bytes)))
+        };
+        let ((stretches, rest), (whole_stretches, whole_rest)) =
+            (room.as_chunks::<HALF_WORDS>(), whole.as_chunks::<HALF_WORDS>());
+        stretches.iter().zip(whole_stretches).for_each(|(room, whole)| copy(room, whole));
+        copy(rest, whole_rest);
+        store(last, u64::from_ne_bytes(last_word(packet)));
     }
 }
 

@@ -115,7 +115,7 @@ fn a_run_grows_until_it_is_published_or_reaches_a_limit() {
 
 #[test]
 fn a_packet_of_any_length_comes_out_whole_wherever_the_ring_wraps() {
-    for length in 0..=100 {
+    for (length, streams) in (0..=100).flat_map(|length| [(length, false), (length, true)]) {
         let (mut writer, mut reader, _) = ends();
         let packet =
             |number: u32| Vec::from_iter((1..=length).map(|byte: u8| byte.wrapping_add(number as u8)));
@@ -123,7 +123,12 @@ fn a_packet_of_any_length_comes_out_whole_wherever_the_ring_wraps() {
         for number in 0..400 {
             let (long, short) = (packet(number), vec![1; number as usize % 17]);
             let entries = [(label(number), &long[..]), (label(number), &short[..])];
-            assert!(writer.push(Time::ZERO, || entries.into_iter()));
+            if streams {
+                let limits = RunLimits { bytes: BYTES, span: None };
+                writer.stream(limits, entries.into_iter().map(|(label, packet)| (Time::ZERO, label, packet)));
+            } else {
+                assert!(writer.push(Time::ZERO, || entries.into_iter()));
+            }
             writer.publish(Demand::default(), (0, 0));
             reader.acknowledge(None);
             assert_eq!(collect(&mut writer), Ok(vec![]));

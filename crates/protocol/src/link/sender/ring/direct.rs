@@ -13,6 +13,13 @@ use crate::link::store::RetransmitBuffer;
 use crate::ring::RunLimits;
 use crate::timing::{LONG_STALL, Timing};
 
+/// On a host that keeps a tick, neither end finds a ring in its cache. An ordinary store would first fetch the line that it is
+/// about to write over. With no tick the worker reads the line within microseconds, and does find it in a cache.
+#[inline]
+fn bypasses_cache(timing: &Timing) -> bool {
+    !timing.tick.is_zero()
+}
+
 impl Link {
     /// The fields that lead to its open bundle and to its ring.
     #[inline]
@@ -29,8 +36,9 @@ impl Link {
 
     /// Where so many more bytes of entries are likely to be stored.
     #[inline]
-    pub fn prefetch_room_for(&self, bytes: usize) {
+    pub fn prefetch_room_for(&self, bytes: usize, timing: &Timing) {
         match self.ring.as_ref().filter(|ring| !ring.is_spilling) {
+            Some(_) if bypasses_cache(timing) => {}
             Some(ring) => ring.writer.prefetch_room(bytes),
             None => self.prefetch_room(),
         }
@@ -88,7 +96,11 @@ impl Link {
             bytes: self.bundle_bytes - HEADER_BYTES - RUN_BYTES,
             span: self.admission.is_behind().then(|| LONGEST_BUNDLE + timing.linger),
         };
-        self.succession.expose(ring.writer.extend(limits, packets));
+        let newest = match bypasses_cache(timing) {
+            true => ring.writer.stream(limits, packets),
+            false => ring.writer.extend(limits, packets),
+        };
+        self.succession.expose(newest);
         self.stored_bytes += bytes;
         self.queued_packets += count;
         debug_assert_eq!(self.stored_bytes, ring.writer.bytes() + ring.parked.bytes);
