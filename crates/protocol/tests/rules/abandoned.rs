@@ -1,7 +1,7 @@
 //! What a switch does with the long queue that it has kept for a dead owner.
 
 use ferry_protocol::{Machine, Switch};
-use ferry_wire::datagram::{Header, Redirect};
+use ferry_wire::datagram::{Admit, FIRST_NUMBER, Header, Label, Load, Origin, Redirect};
 use ferry_wire::log::Record;
 use ferry_wire::{Epoch, NodeId, Time, edge};
 
@@ -13,9 +13,52 @@ fn dropped(switch: &Switch) -> u64 {
     switch.counters().iter().filter(|it| it.reason == Some("owner_died")).map(|it| it.value).sum()
 }
 
-/// A has been silent for two seconds. B and C then say in turn that they have begun to serve its slots, 10 ms before.
+fn ack(mark: u64, admit: Option<Admit>) -> Vec<u8> {
+    let mut ack = Vec::new();
+    Header::Acks { mark, admit, gap: ms(0), releases: 0 }.write(&mut ack);
+    ack
+}
+
 #[test]
 fn no_turn_drops_more_than_a_small_part_of_it_and_the_successors_get_what_they_are_owed() {
+    fail_over(None, true).assert_is_spread_out();
+}
+
+#[test]
+fn nor_of_the_packets_that_a_large_window_had_let_it_number() {
+    let failover = fail_over(Some(40_000), true);
+    assert!(failover.numbered >= 40_000);
+    failover.assert_is_spread_out();
+}
+
+/// The second successor is then owed all that was never sent, so the switch looks through what it had put off for the first.
+#[test]
+fn the_first_successor_gets_none_of_those_if_the_second_does_not_say_when_it_began() {
+    let [told, untold] = [true, false].map(|says_when| fail_over(Some(80_000), says_when).last_number_for_b);
+    assert!((2..500).contains(&told) && untold == told, "{told} and {untold}");
+}
+
+struct Failover {
+    /// How many packets were numbered for A,
+    numbered: u64,
+    /// and how many had been dropped after each turn.
+    dropped: Vec<u64>,
+    /// Counted from the first.
+    last_number_for_b: u32,
+}
+
+impl Failover {
+    #[track_caller]
+    fn assert_is_spread_out(&self) {
+        let counts = &self.dropped;
+        assert!(counts.windows(2).all(|it| it[1] - it[0] < 5000), "a turn has dropped too many: {counts:?}");
+        assert_eq!(counts.last(), Some(&(1990 * PACKETS_PER_MS)));
+    }
+}
+
+/// A grants this window, and is then silent for two seconds. B and C then say in turn that they have begun to serve its slots,
+/// 10 ms before.
+fn fail_over(mut window: Option<u32>, c_says_when: bool) -> Failover {
     let (mut tier, mut switch) = (Tier::new(""), Switch::new(SWITCHES[0], applicant(0), 1));
     tier.order(&mut switch, tier.table());
     for _ in 0..2000 {
@@ -25,29 +68,51 @@ fn no_turn_drops_more_than_a_small_part_of_it_and_the_successors_get_what_they_a
             edge::write_vxlan(&mut datagram, 1, [2; 6], &packet_from(1000 + port as u16));
             switch.handle_edge(tier.now, tier.now, address(4789), &datagram);
         }
-        tier.poll(&mut switch);
+        for (_, datagram) in tier.poll(&mut switch).datagrams.iter() {
+            if let Ok((Header::Bundle { mark, .. }, _)) = Header::read(datagram)
+                && let Some(window) = window.take()
+            {
+                let ack = ack(mark, Some(Admit { window, load: Load::Behind }));
+                switch.handle_datagram(tier.now, tier.life(NodeId::Worker(A)), &ack);
+            }
+        }
     }
+    let numbered = counter(&switch, "packets_total");
+    let mut failover = Failover { numbered, dropped: vec![0], last_number_for_b: 0 };
+    let mut take_turn = |tier: &mut Tier, switch: &mut Switch| {
+        for ((to, _), datagram) in tier.poll(switch).datagrams.iter() {
+            let Ok((Header::Bundle { mark, .. }, mut body)) = Header::read(datagram) else { continue };
+            if to.node != NodeId::Worker(B) {
+                continue;
+            }
+            switch.handle_datagram(tier.now, to, &ack(mark, None));
+            while let Ok((_, mut entries)) = Origin::read_run(&mut body) {
+                while let Ok((label, _)) = Label::read_entry(&mut entries) {
+                    failover.last_number_for_b =
+                        label.number.wrapping_sub(FIRST_NUMBER).max(failover.last_number_for_b);
+                }
+            }
+        }
+        failover.dropped.push(dropped(switch));
+    };
     tier.log(Record::Fenced { owner: tier.owner(A) });
     tier.order(&mut switch, tier.table());
-    let (began, mut counts) = (Time::ZERO + (tier.now - Time::ZERO - ms(9)), vec![0]);
+    let began = Time::ZERO + (tier.now - Time::ZERO - ms(9));
     let (first, rest) = SLOTS.split_at(1);
     for (successor, epoch, slots) in [(B, Epoch(2), first), (C, Epoch(3), rest)] {
         let (owner, slots) = (tier.owner(successor), slots.iter().map(|&slot| (slot, epoch)).collect());
-        let mut word = Vec::new();
+        let (began, mut word) = (if successor == B || c_says_when { began } else { Time::ZERO }, Vec::new());
         Header::Redirect.write_with(&Redirect { owner, address: address(1), epoch, slots, began }, &mut word);
         switch.handle_datagram(tier.now, tier.life(NodeId::Worker(successor)), &word);
-        tier.poll(&mut switch);
-        counts.push(dropped(&switch));
+        take_turn(&mut tier, &mut switch);
     }
     for _ in 0..40 {
         tier.now = tier.now + ms(1);
-        tier.poll(&mut switch);
-        counts.push(dropped(&switch));
+        take_turn(&mut tier, &mut switch);
     }
-    assert!(counts.windows(2).all(|it| it[1] - it[0] < 5000), "a turn has dropped too many: {counts:?}");
-    assert_eq!(dropped(&switch), 1990 * PACKETS_PER_MS);
     assert_eq!(
         counter(&switch, "packets_total") + counter(&switch, "waiting_packets"),
         2000 * PACKETS_PER_MS
     );
+    failover
 }

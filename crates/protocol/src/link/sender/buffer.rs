@@ -13,6 +13,15 @@ const JUMBO_BYTES: usize = 8800;
 /// The queue keeps room for this many, however idle it is.
 const KEPT_BUNDLES: usize = 64;
 
+/// See [`Link::older_than`].
+#[derive(Default)]
+pub struct Older {
+    pub bundles: usize,
+    pub packets: usize,
+    /// When the oldest packet of the latest bundle came.
+    pub last_at: Time,
+}
+
 impl Link {
     /// With the packets that wait for their numbers.
     #[inline]
@@ -107,8 +116,8 @@ impl Link {
     }
 
     /// Offers each unprocessed packet to `take`, oldest first, with the times between which it came and whether it is surely unsent.
-    /// Forgets those that it takes.
-    pub fn give_up(&mut self, mut take: impl FnMut([Time; 2], bool, Label, &[u8]) -> bool) {
+    /// Forgets those that it takes. It passes over the first `put_off` bundles, which must be [older](Self::older_than) ones.
+    pub fn give_up(&mut self, put_off: usize, mut take: impl FnMut([Time; 2], bool, Label, &[u8]) -> bool) {
         self.close();
         let mut take = |bundle: &Bundle| {
             let taken = bundle.unprocessed().filter(|&(label, packet)| {
@@ -116,7 +125,7 @@ impl Link {
             });
             taken.fold(0, |bits, (label, _)| bits | label.bit())
         };
-        for position in 0..self.bundles.len() {
+        for position in put_off..self.bundles.len() {
             if position == self.sent {
                 self.give_up_in_ring(&mut take);
             }
@@ -125,6 +134,29 @@ impl Link {
         }
         if self.sent == self.bundles.len() {
             self.give_up_in_ring(&mut take);
+        }
+        self.trim();
+    }
+
+    /// The first bundles of a fenced owner's link, as far as all their packets came before then.
+    pub fn older_than(&self, at: Time) -> Older {
+        let came_by = |bundle: &Bundle| bundle.accepted_at.max(bundle.accepted_by);
+        let bundles = self.bundles.iter().take_while(|it| self.ring.is_none() && came_by(it) < at);
+        bundles.fold(Older::default(), |older, bundle| Older {
+            bundles: older.bundles + 1,
+            packets: older.packets + bundle.pending.count_ones() as usize,
+            last_at: older.last_at.max(bundle.accepted_at),
+        })
+    }
+
+    /// Offers `take` the packets of one bundle after another, oldest first, and stops after one of which it leaves any.
+    pub fn give_up_oldest(&mut self, mut take: impl FnMut(Label, &[u8]) -> bool) {
+        for position in 0..self.bundles.len() {
+            let taken = self.bundles[position].unprocessed().filter(|&(label, packet)| take(label, packet));
+            self.forget(position, taken.fold(0, |bits, (label, _)| bits | label.bit()));
+            if self.bundles[position].pending != 0 {
+                break;
+            }
         }
         self.trim();
     }

@@ -1,21 +1,24 @@
-//! What a switch knows of the abandoned packets in one link's queue.
+//! What a switch knows of the abandoned packets of one link.
 
 use ferry_wire::{SlotId, Time};
 use foldhash::{HashMap, HashSet};
 
+use crate::link::sender::Link;
 use crate::overload::admission::Admission;
 use crate::overload::queue::Waiting;
 
 /// A turn drops so many.
 pub(super) const PACKETS_PER_TURN: usize = 4096;
 
-/// Which of one link's waiting packets are abandoned.
+/// Which of one link's packets are abandoned.
 #[derive(Default)]
 pub struct Abandoned {
     /// Those of each slot that arrived before then.
     pub(super) before: HashMap<SlotId, Time>,
     /// The slots whose successors have yet to be told of the loss.
     pub(super) untold: HashSet<SlotId>,
+    /// No more are dropped before then.
+    pub(super) drop_at: Time,
 }
 
 impl Abandoned {
@@ -32,6 +35,24 @@ impl Abandoned {
         }
         lost.extend(self.untold.iter().map(|&slot| (slot, last_at)));
         since
+    }
+
+    /// The same for the link's numbered packets. Returns how many of its bundles need no look now.
+    pub fn put_off_numbered(&self, link: &Link, since: Time, lost: &mut HashMap<SlotId, Time>) -> usize {
+        let older = link.older_than(since);
+        if older.packets <= PACKETS_PER_TURN {
+            return 0;
+        }
+        for &slot in &self.untold {
+            let latest = lost.entry(slot).or_insert(older.last_at);
+            *latest = older.last_at.max(*latest);
+        }
+        older.bundles
+    }
+
+    /// Whether a numbered packet that had come by then was put off earlier, and its slot's successor told of the loss.
+    pub fn was_told(&self, slot: SlotId, came_by: Time) -> bool {
+        self.before.get(&slot).is_some_and(|&before| came_by < before) && !self.untold.contains(&slot)
     }
 
     pub fn note_lost(&self, it: &Waiting, lost: &mut HashMap<SlotId, Time>) {
