@@ -21,12 +21,12 @@ fn ack(mark: u64, admit: Option<Admit>) -> Vec<u8> {
 
 #[test]
 fn no_turn_drops_more_than_a_small_part_of_it_and_the_successors_get_what_they_are_owed() {
-    fail_over(None, true).assert_is_spread_out();
+    fail_over(None, Word::Timely).assert_is_spread_out();
 }
 
 #[test]
 fn nor_of_the_packets_that_a_large_window_had_let_it_number() {
-    let failover = fail_over(Some(40_000), true);
+    let failover = fail_over(Some(40_000), Word::Timely);
     assert!(failover.numbered >= 40_000);
     failover.assert_is_spread_out();
 }
@@ -34,8 +34,25 @@ fn nor_of_the_packets_that_a_large_window_had_let_it_number() {
 /// The second successor is then owed all that was never sent, so the switch looks through what it had put off for the first.
 #[test]
 fn the_first_successor_gets_none_of_those_if_the_second_does_not_say_when_it_began() {
-    let [told, untold] = [true, false].map(|says_when| fail_over(Some(80_000), says_when).last_number_for_b);
+    let [told, untold] =
+        [Word::Timely, Word::Undated].map(|word| fail_over(Some(80_000), word).last_number_for_b);
     assert!((2..500).contains(&told) && untold == told, "{told} and {untold}");
+}
+
+// Known issue: journal/bugs/death-stalls-switches.md
+#[test]
+#[should_panic(expected = "a turn has dropped too many")]
+fn a_switch_that_hears_of_the_successors_before_the_fence_spreads_its_drops_out_too() {
+    fail_over(None, Word::AheadOfFence).assert_is_spread_out();
+}
+
+/// How the successors' announcements come.
+#[derive(Clone, Copy, PartialEq)]
+enum Word {
+    Timely,
+    /// The second does not say when it began.
+    Undated,
+    AheadOfFence,
 }
 
 struct Failover {
@@ -58,7 +75,7 @@ impl Failover {
 
 /// A grants this window, and is then silent for two seconds. B and C then say in turn that they have begun to serve its slots,
 /// 10 ms before.
-fn fail_over(mut window: Option<u32>, c_says_when: bool) -> Failover {
+fn fail_over(mut window: Option<u32>, word: Word) -> Failover {
     let (mut tier, mut switch) = (Tier::new(""), Switch::new(SWITCHES[0], applicant(0), 1));
     tier.order(&mut switch, tier.table());
     for _ in 0..2000 {
@@ -96,12 +113,15 @@ fn fail_over(mut window: Option<u32>, c_says_when: bool) -> Failover {
         failover.dropped.push(dropped(switch));
     };
     tier.log(Record::Fenced { owner: tier.owner(A) });
-    tier.order(&mut switch, tier.table());
+    if word != Word::AheadOfFence {
+        tier.order(&mut switch, tier.table());
+    }
     let began = Time::ZERO + (tier.now - Time::ZERO - ms(9));
     let (first, rest) = SLOTS.split_at(1);
     for (successor, epoch, slots) in [(B, Epoch(2), first), (C, Epoch(3), rest)] {
         let (owner, slots) = (tier.owner(successor), slots.iter().map(|&slot| (slot, epoch)).collect());
-        let (began, mut word) = (if successor == B || c_says_when { began } else { Time::ZERO }, Vec::new());
+        let began = if successor == C && word == Word::Undated { Time::ZERO } else { began };
+        let mut word = Vec::new();
         Header::Redirect.write_with(&Redirect { owner, address: address(1), epoch, slots, began }, &mut word);
         switch.handle_datagram(tier.now, tier.life(NodeId::Worker(successor)), &word);
         take_turn(&mut tier, &mut switch);
