@@ -95,9 +95,8 @@ struct Idleness {
     polled_ns: AtomicU64,
     /// When it was last free.
     free_at_ns: AtomicU64,
-    /// How many threads it has called in their order, and for how long those had been due.
+    /// How many threads it has called in their order.
     calls: AtomicU64,
-    waits_us: AtomicU64,
 }
 
 /// A packet thread, as the scheduler knows it.
@@ -162,14 +161,9 @@ impl Common {
     }
 
     fn usage(&self) -> Usage {
-        let sum = |of: fn(&Idleness) -> &AtomicU64| self.idleness.iter().map(|it| of(it).load(Relaxed)).sum();
-        let (cores, calls, waits_us): (_, u64, u64) =
-            (self.idleness.len() as u32, sum(|it| &it.calls), sum(|it| &it.waits_us));
-        Usage {
-            idle: self.polled() / cores,
-            calls: calls as f64 / f64::from(cores),
-            waits: Duration::from_micros(waits_us) / cores,
-        }
+        let (cores, calls) =
+            (self.idleness.len() as u32, self.idleness.iter().map(|it| it.calls.load(Relaxed)));
+        Usage { idle: self.polled() / cores, calls: calls.sum::<u64>() as f64 / f64::from(cores) }
     }
 
     /// Whether a third of the cores have lately been free to take a thread.
@@ -194,7 +188,6 @@ impl Common {
                         idle_from = None;
                         if turn.awaits_call() && !turn.goes_first() {
                             idleness.calls.fetch_add(1, Relaxed);
-                            idleness.waits_us.fetch_add((now - turn.due()).as_micros() as u64, Relaxed);
                         }
                     }
                     continue;

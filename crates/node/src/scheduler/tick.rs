@@ -19,6 +19,8 @@ const TICKS_PER_WINDOW: u32 = 16;
 const TURN_COSTS: Duration = Duration::from_micros(150);
 /// A tick is halved if the idle time would pay for this share of the further turns.
 const PAID_SHARE: f32 = 0.45;
+/// A tick is doubled if a thread's turns are so far apart on average.
+const MOST_TICKS_APART: f32 = 1.75;
 /// Without a tick, threads wake on their own timers. They then need this share of the cores to be idle,
 const IDLE_FOR_TIMERS: f32 = 0.2;
 /// and are left to those again only with this much.
@@ -30,9 +32,8 @@ const CALM_FOR: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(64)
 #[derive(Clone, Copy, Default)]
 pub struct Usage {
     pub idle: Duration,
-    /// How many threads it has called from the queue, and for how long those had been due in all.
+    /// How many threads it has called from the queue.
     pub calls: f64,
-    pub waits: Duration,
 }
 
 pub struct Tick {
@@ -40,7 +41,7 @@ pub struct Tick {
     /// When the window began, and the usage by then.
     window: Option<(Time, Usage)>,
     spare: Option<f32>,
-    /// By how many ticks the mean wait has exceeded one, summed over the last windows. A burst of one window is to be sat out.
+    /// By how much the last windows together have exceeded [`MOST_TICKS_APART`]. A short burst is to be sat out.
     excess: f32,
     calm_since: Time,
     calm_for: Duration,
@@ -89,11 +90,10 @@ impl Tick {
         let is_too_short = if self.length.is_zero() {
             idle < IDLE_FOR_TIMERS
         } else {
-            // Cores that are never free call nobody.
-            let waited_ticks = (usage.waits - before.waits).div_duration_f32(self.length) / calls;
-            let waited_ticks = if calls > 0.0 { waited_ticks } else { 2.0 };
+            // If other programs leave no core free, there are hardly any calls.
+            let ticks_apart = threads_per_core * window.div_duration_f32(self.length) / calls;
             let is_full = idle < PAID_SHARE * on_turns(LONGEST);
-            self.excess = if is_full { (self.excess + waited_ticks - 1.0).max(0.0) } else { 0.0 };
+            self.excess = if is_full { (self.excess + ticks_apart - MOST_TICKS_APART).max(0.0) } else { 0.0 };
             self.excess >= 1.0
         };
         let (shorter, needs_idle) = match self.length {
@@ -135,7 +135,6 @@ mod tests {
             let calls = (THREADS_PER_CORE / tick_ms).min(left / turn_ms);
             usage.idle += ms(left - calls * turn_ms);
             usage.calls += f64::from(calls);
-            usage.waits += ms(THREADS_PER_CORE - calls * tick_ms);
             tick.measure(Time::ZERO + Duration::from_millis(now_ms.into()), Some(usage), THREADS_PER_CORE);
             changes.extend((tick.length() != before).then(|| (now_ms, tick.length().as_millis())));
         }
@@ -174,6 +173,7 @@ mod tests {
         let is_trial = |&tenth: &u32| {
             let (now, tenth) = (Time::ZERO + Duration::from_millis(100) * tenth, Duration::from_millis(100));
             usage.idle += if tick.length() == LONGEST { tenth / 10 } else { Duration::ZERO };
+            usage.calls += 1.0;
             tick.measure(now, Some(usage), THREADS_PER_CORE);
             tick.length() < LONGEST
         };
