@@ -82,16 +82,16 @@ pub struct Routes {
     groups: Vec<Group>,
     group_numbers: HashMap<Settings, u32>,
     free_groups: Vec<u32>,
-    /// Whether the first route of some group has come or gone since the last call of `follow`.
-    have_groups_changed: bool,
+    /// What the present call of `follow` will return.
+    changed_groups: BTreeSet<u32>,
     edge_routes: Vec<(Target, Route)>,
     tenants: Tenants,
 }
 
 impl Routes {
-    /// Takes in another configuration. The routes of a tenant that has not changed are not read. Returns whether
-    /// [`Self::one_for_each_group`] may have changed.
-    pub fn follow(&mut self, config: &Config) -> bool {
+    /// Takes in another configuration. The routes of a tenant that has not changed are not read. Returns the groups
+    /// whose first route may have come, gone or changed.
+    pub fn follow(&mut self, config: &Config) -> BTreeSet<u32> {
         let vnis = [0, 1, 2].map(|network| config.edge.vni(Network(network).side()));
         let is_edge_new = vnis != self.edge_vnis
             || !self.edge_routes.iter().map(|(_, route)| route).eq(&config.edge.routes);
@@ -149,7 +149,7 @@ impl Routes {
             let (prefix, &target) = routes.next().filter(|_| routes.next().is_none())?;
             Some((prefix.netmask().to_bits(), prefix.network().to_bits(), target))
         });
-        std::mem::take(&mut self.have_groups_changed) || is_edge_new
+        std::mem::take(&mut self.changed_groups)
     }
 
     fn join_group(&mut self, network: Network, vni: u32, route: Route) -> Target {
@@ -165,7 +165,7 @@ impl Routes {
         });
         let (routes, key) = (&mut self.groups[group as usize].routes, (network, prefix.trunc()));
         routes.insert(key, (mac, gateway));
-        self.have_groups_changed |= routes.keys().next() == Some(&key);
+        self.changed_groups.extend(may_be_first(key, routes).then_some(group));
         Target { network, vni, group, mac }
     }
 
@@ -176,7 +176,7 @@ impl Routes {
         }
         let Some(&group) = self.group_numbers.get(&settings) else { return };
         let routes = &mut self.groups[group as usize].routes;
-        self.have_groups_changed |= routes.keys().next() == Some(&(network, prefix));
+        self.changed_groups.extend(may_be_first((network, prefix), routes).then_some(group));
         routes.remove(&(network, prefix));
         if routes.is_empty() {
             self.group_numbers.remove(&settings);
@@ -320,9 +320,17 @@ impl Routes {
         self.admits(target, peer) || self.longest(target.vni, host).is_some_and(is_announced)
     }
 
-    /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use.
-    pub fn one_for_each_group(&self) -> impl Iterator<Item = (Target, Route)> {
-        let named = (0..).zip(&self.groups).filter_map(|(group, Group { settings, routes, .. })| {
+    /// All of `edge.routes` in their order, and then the first route of each group that only named tenants use. Thousands of
+    /// those may differ only in their VNIs, so of these it gives the first, and those that are `wanted`.
+    pub fn first_routes(&self, wanted: &BTreeSet<u32>) -> impl Iterator<Item = (Target, Route)> {
+        let mut seen = HashSet::default();
+        let named = (0..).zip(&self.groups).filter_map(move |(group, Group { settings, routes, .. })| {
+            let (via, bundled, health_check, mtu, _) = settings;
+            if routes.is_empty()
+                || !(seen.insert((via, bundled, health_check, mtu)) || wanted.contains(&group))
+            {
+                return None;
+            }
             let (&(network, prefix), &(mac, gateway)) = routes.first_key_value()?;
             let vni = self.entry(network)?.vni;
             let (via, bundled, health_check, mtu, _) = settings.clone();
@@ -368,6 +376,11 @@ fn announced(named: &Named) -> impl Iterator<Item = (u32, IpNet, IpAddr)> {
 fn ipv6_macs(named: &Named) -> impl Iterator<Item = (u32, [u8; 6], TenantId)> {
     let routes = named.tenant.routes.iter().filter(|route| is_ipv6(route.prefix, route.gateway));
     routes.map(|route| (named.tenant.vni, route.mac, named.id))
+}
+
+/// Among `edge.routes` the order of the file decides that.
+fn may_be_first(route: (Network, IpNet), of: &BTreeMap<(Network, IpNet), InnerAddresses>) -> bool {
+    route.0.named_tenant().is_none() || of.keys().next() == Some(&route)
 }
 
 fn settings(vni: u32, route: Route) -> Settings {

@@ -37,8 +37,12 @@ pub type RouterId = (SocketAddr, u32);
 
 #[derive(Default)]
 pub struct Health {
+    /// Each keeps its index for as long as it is there.
     routers: Vec<Router>,
     indices: BTreeMap<RouterId, usize>,
+    free_indices: Vec<usize>,
+    /// The VNI of each next hop's first router.
+    firsts: BTreeMap<SocketAddr, u32>,
     /// The routers that are in doubt while nothing else has answered either, each with its `doubted_at`.
     undecided: BTreeSet<(Time, RouterId)>,
     /// When routers anywhere were last pinged, and the last of them.
@@ -47,7 +51,6 @@ pub struct Health {
 
 #[derive(Clone, Copy, Default)]
 struct Router {
-    vni: u32,
     /// The index of its next hop's first router, which may be its own.
     first: usize,
     /// When the last ping that it has answered was sent.
@@ -72,17 +75,46 @@ pub struct FollowUp {
 }
 
 impl Health {
-    /// A router's place in the list is its index from now on. The first router of each next hop comes before the further ones.
-    pub fn configure(&mut self, routers: &[RouterId]) {
-        let mut firsts = BTreeMap::new();
-        let carry_over = |(index, id): (usize, &RouterId)| {
-            let old = self.indices.get(id).map_or_else(Router::default, |&at| self.routers[at]);
-            let first = *firsts.entry(id.0).or_insert(index);
-            Router { vni: id.1, first, all_down_since: old.all_down_since.filter(|_| first == index), ..old }
-        };
-        self.routers = routers.iter().enumerate().map(carry_over).collect();
-        self.indices = routers.iter().copied().zip(0..).collect();
-        self.undecided.retain(|(_, id)| self.indices.contains_key(id));
+    /// From now on the routers are the `firsts` and those that are used. That has changed only for those that are `changed`,
+    /// and there may be tens of thousands of others. Returns each router that may have become a further one, or ceased to be.
+    pub fn configure(
+        &mut self,
+        firsts: BTreeMap<SocketAddr, u32>,
+        mut changed: BTreeSet<RouterId>,
+        is_used: impl Fn(RouterId) -> bool,
+    ) -> BTreeSet<RouterId> {
+        let old_firsts = std::mem::replace(&mut self.firsts, firsts);
+        let new_firsts = Vec::from_iter(only_in(&self.firsts, &old_firsts));
+        changed.extend(new_firsts.iter().copied().chain(only_in(&old_firsts, &self.firsts)));
+        for &id in &changed {
+            if is_used(id) || self.first_at(id.0) == Some(id) {
+                self.indices.entry(id).or_insert_with(|| {
+                    self.free_indices.pop().unwrap_or_else(|| {
+                        self.routers.push(Router::default());
+                        self.routers.len() - 1
+                    })
+                });
+            } else if let Some(index) = self.indices.remove(&id) {
+                let doubted_at = std::mem::take(&mut self.routers[index]).doubted_at;
+                doubted_at.into_iter().for_each(|at| _ = self.undecided.remove(&(at, id)));
+                self.free_indices.push(index);
+            }
+        }
+        for id @ (via, _) in new_firsts {
+            let first = self.indices[&id];
+            for (_, &index) in self.indices.range((via, 0)..=(via, u32::MAX)) {
+                (self.routers[index].first, self.routers[index].all_down_since) = (first, None);
+            }
+        }
+        for (&(via, _), &index) in changed.iter().filter_map(|id| self.indices.get_key_value(id)) {
+            self.routers[index].first = self.indices[&(via, self.firsts[&via])];
+        }
+        changed
+    }
+
+    /// The index by which a packet asks about this router.
+    pub fn index_of(&self, id: RouterId) -> usize {
+        self.indices[&id]
     }
 
     #[inline(always)]
@@ -117,15 +149,13 @@ impl Health {
         alive.nth(spread::substitute(slot, alive.clone().count())).unwrap_or(own)
     }
 
-    /// The routers that are not the first at their next hop, in order.
-    pub fn further(&self) -> impl Iterator<Item = RouterId> {
-        self.indices.iter().filter(|&(_, &index)| self.routers[index].first != index).map(|(&id, _)| id)
+    pub fn is_further(&self, id: RouterId) -> bool {
+        self.indices.get(&id).is_some_and(|&index| self.routers[index].first != index)
     }
 
     /// The first router of a next hop, if it has any.
     pub fn first_at(&self, via: SocketAddr) -> Option<RouterId> {
-        let (_, &index) = self.indices.range((via, 0)..=(via, u32::MAX)).next()?;
-        Some((via, self.routers[self.routers[index].first].vni))
+        self.firsts.get(&via).map(|&vni| (via, vni))
     }
 
     /// Judges a router by its path, down which a ping has just been sent.
@@ -227,4 +257,11 @@ impl Health {
             .filter(move |&(_, &index)| is_likely(&self.routers[index]))
             .map(|(&id, _)| id)
     }
+}
+
+fn only_in(
+    these: &BTreeMap<SocketAddr, u32>,
+    those: &BTreeMap<SocketAddr, u32>,
+) -> impl Iterator<Item = RouterId> {
+    these.iter().filter(|&(via, vni)| those.get(via) != Some(vni)).map(|(&via, &vni)| (via, vni))
 }
