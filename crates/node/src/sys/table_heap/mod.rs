@@ -6,8 +6,8 @@
 //! All of a huge page is resident, and slots that leave or grow leave holes in it. So the worker goes round its slots, a few in
 //! each turn, and moves their blocks out of the emptiest pages, which then go back to the kernel.
 //!
-//! Another thread faults each page in. A block that finds no room meanwhile overflows onto small pages, and is moved in by
-//! the next round. A worker with few flows never gets a huge page.
+//! Another thread faults each page in, and keeps ahead of tables that are growing. A block that finds no room overflows onto small
+//! pages, and is moved in by the next round. A worker with few flows never gets a huge page.
 
 mod allocator;
 mod pages;
@@ -27,6 +27,8 @@ use self::pages::Area;
 
 /// From the start of one round to that of the next, unless a page comes.
 const ROUNDS_APART: Duration = Duration::from_millis(50);
+/// Longer than the gaps between the moves of one operation.
+const GROWTH_PERIOD: Duration = Duration::from_millis(500);
 /// A turn stops once it has copied so much, which takes some tens of microseconds. To look at a slot counts as so much.
 const BYTES_PER_TURN: usize = 256 << 10;
 const BYTES_PER_LOOK: usize = 2 << 10;
@@ -39,6 +41,7 @@ pub struct TableHeap {
     /// The slot at which the round goes on, if one is under way.
     next: Option<SlotId>,
     round_at: Time,
+    period_at: Time,
 }
 
 impl TableHeap {
@@ -49,7 +52,15 @@ impl TableHeap {
             .name("huge pages".into())
             .spawn(move || requested.iter().try_for_each(|()| supply.send(Area::huge_page())))?;
         let heap = Box::leak(Box::default());
-        Ok(Self { heap, requests, pages, awaits_page: false, next: None, round_at: Time::ZERO })
+        Ok(Self {
+            heap,
+            requests,
+            pages,
+            awaits_page: false,
+            next: None,
+            round_at: Time::ZERO,
+            period_at: Time::ZERO,
+        })
     }
 
     /// From now on this thread's tables are allocated here.
@@ -59,15 +70,15 @@ impl TableHeap {
 
     /// Call it after each turn. `relocate` is to move the misplaced blocks of the first slot from the given one on, and return
     /// the slot after that, or None if there was none.
-    pub fn tidy(
-        &mut self,
-        clock: impl Fn() -> Time,
-        mut relocate: impl FnMut(SlotId, &mut IsMisplaced) -> Option<SlotId>,
-    ) {
+    pub fn tidy(&mut self, now: Time, mut relocate: impl FnMut(SlotId, &mut IsMisplaced) -> Option<SlotId>) {
+        if now >= self.period_at {
+            self.period_at = now + GROWTH_PERIOD;
+            self.heap.lock().begin_period();
+        }
         self.get_page();
-        if self.next.is_none() && self.heap.lock().has_changed && clock() >= self.round_at {
+        if self.next.is_none() && self.heap.lock().has_changed && now >= self.round_at {
             let mut pages = self.heap.lock();
-            (pages.has_changed, self.round_at) = (false, clock() + ROUNDS_APART);
+            (pages.has_changed, self.round_at) = (false, now + ROUNDS_APART);
             self.next = pages.close_emptiest().then_some(SlotId(0));
         }
         let mut done_bytes = 0;

@@ -15,6 +15,8 @@ const OVERFLOW_AREA_BYTES: usize = 2 * LARGEST_BYTES;
 const WORTH_A_PAGE_BYTES: usize = HUGE_PAGE_BYTES / 4;
 /// And so much is worth a look at every slot.
 const WORTH_A_ROUND_BYTES: usize = 64 << 10;
+/// Tables that have lately grown by so much are expected to go on, and a huge page is kept ready for them.
+const GROWING_FROM_BYTES: usize = HUGE_PAGE_BYTES / 4;
 /// Holes may take one part in so many of all huge pages, besides a page and a quarter.
 const HOLES_PART: usize = 32;
 
@@ -74,6 +76,10 @@ pub struct Pages {
     /// For the blocks that find no room in those. To map one takes no time, and it is resident only where it has been used.
     overflow: Vec<Area>,
     overflowed_bytes: usize,
+    /// Of all blocks.
+    used_bytes: usize,
+    /// The least that those have been in this [period](Self::begin_period), and in the one before.
+    least_used_bytes: [usize; 2],
     /// Whether a block has found no room since the newest huge page came.
     has_run_out: bool,
     /// Whether any block or huge page has come or gone since this was last cleared.
@@ -81,10 +87,13 @@ pub struct Pages {
 }
 
 impl Pages {
-    /// The address of a block. None if the kernel has no more memory.
+    /// The address of a block. None if the kernel has no more memory. The newest page is used last, since it may be a spare.
     pub fn take(&mut self, bytes: usize) -> Option<usize> {
-        self.has_changed = true;
-        self.huge.values_mut().find_map(|page| page.take(bytes)).or_else(|| {
+        (self.has_changed, self.used_bytes) = (true, self.used_bytes + bytes);
+        let mut older =
+            self.huge.iter_mut().filter(|&(&start, _)| start != self.newest).map(|(_, page)| page);
+        let in_older = older.find_map(|page| page.take(bytes));
+        in_older.or_else(|| self.huge.get_mut(&self.newest)?.take(bytes)).or_else(|| {
             let address = self.overflow.iter_mut().find_map(|area| area.take(bytes)).or_else(|| {
                 self.overflow.push(Area::new(
                     MmapMut::map_anon(OVERFLOW_AREA_BYTES).ok()?,
@@ -99,7 +108,8 @@ impl Pages {
     }
 
     pub fn give_back(&mut self, address: usize, bytes: usize) {
-        self.has_changed = true;
+        (self.has_changed, self.used_bytes) = (true, self.used_bytes - bytes);
+        self.least_used_bytes[0] = self.least_used_bytes[0].min(self.used_bytes);
         if let Some(page) = self.huge_page_of(address) {
             page.give_back(address, bytes);
         } else if let Some(area) =
@@ -114,8 +124,22 @@ impl Pages {
         self.huge.get_mut(&(address - address % HUGE_PAGE_BYTES))
     }
 
+    /// Growth is forgotten after one or two periods.
+    pub fn begin_period(&mut self) {
+        self.has_changed |= self.is_growing();
+        self.least_used_bytes = [self.used_bytes, self.least_used_bytes[0]];
+    }
+
+    pub fn is_growing(&self) -> bool {
+        self.least_used_bytes.iter().any(|&least| self.used_bytes >= least + GROWING_FROM_BYTES)
+    }
+
+    /// While the tables grow, the next page is wanted before the last is full. Each small page that overflows meanwhile is a
+    /// fault in the worker's turn, and is copied later.
     pub fn wants_huge_page(&self) -> bool {
+        let is_nearly_full = |page: &Area| page.free_bytes < HUGE_PAGE_BYTES / 2;
         self.has_run_out && self.overflowed_bytes >= WORTH_A_PAGE_BYTES
+            || self.is_growing() && self.huge.get(&self.newest).is_some_and(is_nearly_full)
     }
 
     pub fn add(&mut self, page: Area) {
@@ -128,14 +152,26 @@ impl Pages {
     /// A page that has just been filled lacks less than the largest block, so it is not closed in its turn.
     pub fn close_emptiest(&mut self) -> bool {
         let holes_bytes: usize = self.huge.values().map(|page| page.free_bytes).sum();
-        let allowed_bytes = self.huge.len() * HUGE_PAGE_BYTES / HOLES_PART + HUGE_PAGE_BYTES / 4;
+        let spare = self.spare();
+        let spare_bytes = spare.map_or(0, |_| HUGE_PAGE_BYTES);
+        let allowed_bytes =
+            self.huge.len() * HUGE_PAGE_BYTES / HOLES_PART + HUGE_PAGE_BYTES / 4 + spare_bytes;
         let older = self.huge.iter_mut().filter(|&(&start, _)| start != self.newest).map(|(_, page)| page);
         let mut sparse = Vec::from_iter(older.filter(|page| page.free_bytes > LARGEST_BYTES));
         sparse.sort_by_key(|page| std::cmp::Reverse(page.free_bytes));
         sparse.truncate(holes_bytes.saturating_sub(allowed_bytes + self.overflowed_bytes) / HUGE_PAGE_BYTES);
         sparse.into_iter().for_each(|page| page.is_closed = true);
         self.overflowed_bytes >= WORTH_A_ROUND_BYTES && !self.huge.is_empty()
-            || self.huge.values().chain(&self.overflow).any(|area| area.is_closed || area.room.is_empty())
+            || self
+                .huge
+                .iter()
+                .any(|(&start, page)| page.is_closed || page.room.is_empty() && Some(start) != spare)
+            || self.overflow.iter().any(|area| area.room.is_empty())
+    }
+
+    /// The page that is kept even if it is empty.
+    fn spare(&self) -> Option<usize> {
+        self.is_growing().then_some(self.newest)
     }
 
     /// Whether the block is in a closed page, or has overflowed and would now fit.
@@ -151,8 +187,9 @@ impl Pages {
     /// Opens every page again, and takes out the areas that are empty.
     pub fn take_empty(&mut self) -> Vec<Area> {
         self.huge.values_mut().for_each(|page| page.is_closed = false);
-        let huge = self.huge.extract_if(.., |_, page| page.room.is_empty()).map(|(_, page)| page);
-        huge.chain(self.overflow.extract_if(.., |area| area.room.is_empty())).collect()
+        let spare = self.spare();
+        let huge = self.huge.extract_if(.., |&start, page| page.room.is_empty() && Some(start) != spare);
+        huge.map(|(_, page)| page).chain(self.overflow.extract_if(.., |area| area.room.is_empty())).collect()
     }
 
     /// Of the huge pages, of the blocks that have overflowed, and of the areas that those are in.

@@ -1,5 +1,3 @@
-use std::cell::Cell;
-
 use ferry_flows::pages::relocate;
 
 use super::pages::HUGE_PAGE_BYTES;
@@ -16,14 +14,14 @@ struct Line(usize);
 struct Worker {
     heap: TableHeap,
     tables: Vec<Vec<Line>>,
-    now: Cell<Time>,
+    now: Time,
 }
 
 impl Worker {
     fn new(slots: usize) -> Self {
         let heap = TableHeap::new().unwrap();
         heap.enter();
-        Self { heap, tables: vec![Vec::new(); slots], now: Cell::new(Time::ZERO) }
+        Self { heap, tables: vec![Vec::new(); slots], now: Time::ZERO }
     }
 
     fn resize(&mut self, lines: impl Fn(usize) -> usize) {
@@ -33,24 +31,29 @@ impl Worker {
         }
     }
 
+    /// Returns how many rounds it has begun.
+    fn turn(&mut self, after: Duration) -> usize {
+        let mut rounds = 0;
+        self.now = self.now + after;
+        self.heap.tidy(self.now, |slot, is_misplaced| {
+            relocate(self.tables.get_mut(slot.index())?, is_misplaced);
+            rounds += usize::from(slot.0 == 0);
+            Some(SlotId(slot.0 + 1))
+        });
+        rounds
+    }
+
     /// Takes turns until the heap has nothing left to do. Returns the bytes in use, and then `Pages::bytes`.
     fn settle(&mut self) -> [usize; 4] {
         let mut rounds = 0;
         loop {
-            self.now.set(self.now.get() + ROUNDS_APART);
-            self.heap.tidy(
-                || self.now.get(),
-                |slot, is_misplaced| {
-                    relocate(self.tables.get_mut(slot.index())?, is_misplaced);
-                    rounds += usize::from(slot.0 == 0);
-                    Some(SlotId(slot.0 + 1))
-                },
-            );
+            rounds += self.turn(ROUNDS_APART);
             assert!(rounds < 100, "blocks are moved for ever");
             let pages = self.heap.heap.lock();
             if self.heap.next.is_none()
                 && !self.heap.awaits_page
                 && !pages.has_changed
+                && !pages.is_growing()
                 && !pages.wants_huge_page()
             {
                 assert!(
@@ -93,6 +96,22 @@ fn pages_stay_full_while_slots_grow_and_leave_and_all_go_back_in_the_end() {
         worker.resize(|_| 0);
         assert_eq!(worker.settle(), [0; 4]);
     }
+}
+
+#[test]
+fn slots_that_keep_coming_find_their_huge_page_ready() {
+    let mut worker = Worker::new(400);
+    for slots in (10..=400).step_by(10) {
+        worker.resize(|slot| if slot < slots { 700 } else { 0 });
+        let [in_pages, overflowed, _] = worker.heap.heap.lock().bytes();
+        assert!(slots <= 40 || overflowed == 0, "{overflowed} bytes of {slots} slots have overflowed");
+        assert!(in_pages < slots * 700 * size_of::<Line>() + 2 * HUGE_PAGE_BYTES);
+        worker.turn(ROUNDS_APART);
+        while worker.heap.awaits_page || worker.heap.next.is_some() {
+            worker.turn(Duration::ZERO);
+        }
+    }
+    worker.assert_packed();
 }
 
 #[test]
