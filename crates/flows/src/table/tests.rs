@@ -1,9 +1,12 @@
 use std::net::SocketAddrV4;
 
+use ferry_wire::packet::tcp::Flags;
 use siphasher::sip::SipHasher13;
 
 use super::*;
+use crate::clock::Deadline;
 use crate::key::{Kind, Tuple};
+use crate::tcp::{Segment, Tracker};
 
 /// Of 64 slots that fill alike from 20,000 flows to 40,000, the most whose indexes or records grow while they gain 500 flows.
 fn most_growing_together(has_moved: bool) -> u32 {
@@ -63,4 +66,47 @@ fn a_client_with_one_port_and_thousands_of_vips_makes_no_search_long() {
         assert_eq!(table.find(&flow(n).client_key()), None);
     }
     assert_eq!(table.overflowed, 0);
+}
+
+proptest::proptest! {
+    /// Each step opens a flow, answers one, resets one, or lets time pass.
+    #[test]
+    fn expiry_removes_exactly_the_records_that_are_due_in_whatever_stage(
+        steps in proptest::collection::vec((0..5_u8, 0..1000_usize, 0..60_u64), 0..400),
+    ) {
+        let end = |address: u32| SocketAddrV4::new(address.into(), 1024);
+        let header = |flags: Flags, sequence: u8| {
+            [0, 0, 0, 0, 0, 0, 0, sequence, 0, 0, 0, 1, 5 << 4, flags.0, 1, 0, 0, 0, 0, 0]
+        };
+        let (mut table, mut now_ns) = (FlowTable::new(Hasher::new(&SipHasher13::new())), 0);
+        for (n, (step, which, ms)) in (1..).zip(steps) {
+            let (deadline, places) = (Deadline::after(now_ns, ms * 5_000_000), Vec::from_iter(table.places(0, u32::MAX).0));
+            let mut track = |segments: &[(bool, Flags, u8)]| {
+                let Some(&place) = places.get(which % places.len().max(1)) else { return };
+                table.update(place, |record| {
+                    for &(from_client, flags, sequence) in segments {
+                        _ = record.tcp.track(from_client, &Segment::read(&header(flags, sequence)).unwrap());
+                    }
+                    record.deadline = deadline;
+                });
+            };
+            match step {
+                0 => track(&[(false, Flags::SYN | Flags::ACK, 0), (true, Flags::ACK, 1)]),
+                1 => track(&[(true, Flags::RST | Flags::ACK, 1)]),
+                2 => {
+                    now_ns += ms * 200_000;
+                    let by = Due::at(now_ns / 2).with(Stage::Closed, now_ns);
+                    let kept = Vec::from_iter(table.records().filter(|it| !it.is_due(by)).copied());
+                    table.expire_all(by, |_| false, drop);
+                    proptest::prop_assert_eq!(Vec::from_iter(table.records().copied()), kept);
+                }
+                _ => {
+                    let kind = [Kind::NatTcp, Kind::BalancedTcp][which % 2];
+                    let flow = Flow::new(kind, Tuple { source: end(n), destination: end(0) }, end(!n));
+                    let tcp = Tracker::open(&Segment::read(&header(Flags::SYN, 0)).unwrap());
+                    table.insert(&Record { deadline, ..Record::new(flow, tcp) });
+                }
+            }
+        }
+    }
 }
