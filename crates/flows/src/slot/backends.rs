@@ -115,11 +115,9 @@ impl Slot {
                     && must_avoid_stream(backend))
                 && !self.meets_other_vips_stream(&flow, backend, query_id, now_ns, cx)
         };
-        // A port of the pool has too few others to take its place.
         let is_safe = |backend| {
             !is_inherited_udp
                 || !self.may_answer_woken_owner(service_port(network, backend), vip.address, &cx.policy)
-                || is_from_pool()
         };
         let unchanged = best(&|it| is_safe(it) && is_free(it, None, |_| false))
             .or_else(|| best(&|it| is_free(it, None, |_| false)))
@@ -134,7 +132,8 @@ impl Slot {
         let why_none = || if best_of(&|_| true).is_some() { Discard::Quarantine } else { Discard::NoBackend };
         let Candidate { address: backend, number, .. } =
             unchanged.or_else(|| best(&|_| true)).ok_or_else(why_none)?;
-        let prefers_other_port = !is_safe(backend);
+        // A port of the pool has too few others to take its place.
+        let prefers_other_port = !is_safe(backend) && !is_from_pool();
         let mut flow = to(self.ports.aliases.pin(backend, &hasher));
         if unchanged.is_none() {
             // A lost flow's client must not go on with its backend under another port.

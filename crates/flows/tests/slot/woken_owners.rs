@@ -156,6 +156,18 @@ fn nor_does_it_if_the_client_came_through_the_nat() {
 }
 
 #[test]
+fn such_a_client_gets_a_backend_that_has_one_vip_if_there_is_one() {
+    let mut config = Config { timeouts: Timeouts::default(), ..config(16) };
+    config.vips[1].backends.push(backend(2, 1));
+    let mut table = table_after(VERSION, &[&config]);
+    (0..2).for_each(|instance| fail_over_to(&mut table, instance));
+    let mut successor = Tier::following(after_deaths(1, &table.config), &table);
+    successor.wait(DAY);
+    let chosen = (2000..2040).map(|port| successor.balances(&udp(end([203, 0, 113, 1], port), OTHER_VIP)));
+    assert_eq!(BTreeSet::from_iter(chosen), [end([172, 16, 0, 2], 8080)].into());
+}
+
+#[test]
 fn that_backend_sees_its_clients_own_ports_again_once_the_owner_has_stopped() {
     let mut table = new_table();
     (0..2).for_each(|instance| fail_over_to(&mut table, instance));
