@@ -106,6 +106,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let change = |old: &Config| {
         let mut config = old.clone();
         if let Some(Replacement { file, is_cut_short }) = &file {
+            let mut file = file.clone();
+            // To say what a tenant has anyway is no change.
+            for (name, count) in unusual_home_slots(&client, old)? {
+                file.tenants.get_mut(&name).and_then(|it| it.home_slots.take_if(|it| *it == count));
+            }
             config = file.clone().resolve_change(old)?;
             let stale = file.revision.as_ref().filter(|&read| *read != old.revision());
             if let Some(read) = stale.filter(|_| !args.force && config != *old) {
@@ -167,11 +172,29 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("The configuration is in force everywhere.");
         return Ok(ExitCode::SUCCESS);
     }
+    let home_slots = unusual_home_slots(&client, &old)?;
     args.format.print(&ConfigFile::from(&config), |out, file| {
         // What a dry run prints is a change to the revision that is in force, so that too can be given to --set.
-        let file = ConfigFile { revision: Some(old.revision()), ..file.clone() };
+        let mut file = ConfigFile { revision: Some(old.revision()), ..file.clone() };
+        for (name, count) in &home_slots {
+            file.tenants.get_mut(name).map(|it| it.home_slots.get_or_insert(*count));
+        }
         write!(out, "{}", config_file::to_text(&file).map_err(io::Error::other)?)
     })
+}
+
+/// The tenants that a tier which was founded on this configuration would fold otherwise, with their home slots here. The file
+/// must say those, or in such a tier a lost flow's server and its client would reach different slots.
+fn unusual_home_slots(client: &Client, config: &Config) -> Result<Vec<(String, u32)>> {
+    if config.tenants.iter().all(|it| it.tenant.public.is_empty()) {
+        return Ok(Vec::new());
+    }
+    let counts = client.tenants()?.into_iter().map(|it| (it.name, it.home_slots.unwrap_or(0)));
+    let is_unusual = |(name, count): &(String, u32)| {
+        let tenant = config.tenants.get(name).map(|it| &it.tenant);
+        tenant.is_some_and(|it| it.home_slots.is_none() && it.home_slots_if_new(config.slots) != *count)
+    };
+    Ok(counts.filter(is_unusual).collect())
 }
 
 pub fn wait_until_in_force(client: &Client, patience: Duration) -> Result<()> {

@@ -81,6 +81,14 @@ impl Tenant {
         (self.vni, self.home) == (old.vni, old.home)
     }
 
+    /// How many home slots it would get if it and its addresses were new.
+    pub fn home_slots_if_new(&self, tier_slots: u32) -> u32 {
+        let addresses = self.public.len() as u32;
+        let is_needed = tier_slots > addresses * FOLDS_ABOVE_SLOTS_PER_ADDRESS;
+        let usual = if is_needed { MAX_HOME_SLOTS.min(addresses * HOME_SLOTS_PER_ADDRESS) } else { 0 };
+        self.home_slots.unwrap_or(usual).min(tier_slots)
+    }
+
     /// `homes` are those of its addresses that are in the pool already.
     fn choose_home(
         &self,
@@ -92,16 +100,11 @@ impl Tenant {
         let fix = "has addresses whose ports lie in different slots; add only addresses that are new to the pool, \
                    or replace all that it has";
         require(homes.len() <= 1, "public", fix)?;
-        let addresses = self.public.len() as u32;
-        let is_needed = tier_slots > addresses * FOLDS_ABOVE_SLOTS_PER_ADDRESS;
-        let usual = if is_needed { MAX_HOME_SLOTS.min(addresses * HOME_SLOTS_PER_ADDRESS) } else { 0 };
         let home = match (homes.first(), was) {
             (Some(&home), _) => home,
-            _ if addresses == 0 => None,
+            _ if self.public.is_empty() => None,
             (None, Some(was)) => was.home,
-            (None, None) => {
-                Some(self.home_slots.unwrap_or(usual).min(tier_slots)).filter(|&it| it > 0).and_then(new_home)
-            }
+            (None, None) => Some(self.home_slots_if_new(tier_slots)).filter(|&it| it > 0).and_then(new_home),
         };
         let fix = "would put the tenant's flows in other slots; keep one of its addresses or give it one that is new to \
                    the pool, or else remove the tenant, which ends its flows, and add it again";

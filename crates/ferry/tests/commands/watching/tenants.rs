@@ -57,6 +57,26 @@ fn a_tenant_is_added_named_beside_its_flows_held_to_its_quota_and_removed() {
     assert!(shell.ok("config").contains("retired = [\"203.0.113.77\"]"));
 }
 
+/// A tier that is founded on that file must steer each lost flow's two ends to one slot, as this one does.
+#[test]
+fn the_printed_configuration_keeps_the_folding_that_a_tenant_has_come_to_have() {
+    let scene = Scene::new("slots = 2048");
+    let shell = &scene.shell;
+    shell.ok("tenant add late --vni 5001");
+    shell.ok("tenant set late --public 203.0.113.77");
+    for (name, vni, host) in [("grown", 5002, 78), ("plain", 5003, 79)] {
+        shell.ok(&format!("tenant add {name} --vni {vni} --public 203.0.113.{host}"));
+    }
+    shell.ok("tenant set grown --public 203.0.113.80");
+    let text = shell.ok("config");
+    let mut anew = toml::from_str::<ferry_wire::ConfigFile>(&text).unwrap().resolve([0; 2]).unwrap();
+    anew.settle_homes(None, ferry_wire::VERSION).unwrap();
+    let count = |name| anew.tenants.get(name).unwrap().tenant.home.map(|it| it.count(2048));
+    assert_eq!(["late", "grown", "plain"].map(count), [None, Some(16), Some(16)]);
+    shell.write("live.toml", &text);
+    assert_eq!(shell.ok("config --set live.toml --diff --exit-code").trim(), "");
+}
+
 #[test]
 fn changes_to_tenants_that_are_made_at_once_all_succeed_and_bad_ones_change_nothing() {
     let scene = Scene::new("");
