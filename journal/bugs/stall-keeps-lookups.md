@@ -13,7 +13,7 @@ In an independent test with the default settings, all switches stood still for 0
 A worker noted the 33 s in which the router may have no route as one loss. That is longer than the timeout of DNS, so every lookup was kept whether or not its port was needed.
 
 ## Fix
-Each switch says when it last had a datagram from the edge. Only the part of the wait in which none had any can be a long loss. The rest is a short one, so its flows give way, and both ends are told.
+Each switch says when it last had a packet from the edge. Only the part of the wait in which no ready switch had any can be a long loss. The rest is a short one, so its flows give way, and both ends are told.
 A quarantine and the guard of a stream now wait for short losses that follow a long one too, so they still last for the whole wait.
 
 In the test above, cut to 62 s, 74,385 of 74,398 lookups were then answered. The rest were on their way as it ended.

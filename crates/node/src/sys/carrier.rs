@@ -60,7 +60,9 @@ impl CarrierWatch {
 
     fn look(&self) -> io::Result<BTreeMap<String, Carrier>> {
         let own = getifaddrs()?.filter(|it| ip_of(it).is_some_and(|ip| self.addresses.contains(&ip)));
-        let own = BTreeSet::from_iter(own.map(|it| it.interface_name));
+        // An address may have a label, such as `eth0:1`.
+        let own =
+            BTreeSet::from_iter(own.filter_map(|it| it.interface_name.split(':').next().map(String::from)));
         // One that has been taken out of the host stays down.
         let mut carriers = self.carriers.clone();
         carriers.values_mut().for_each(|it| it.is_up = false);

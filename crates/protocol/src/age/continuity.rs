@@ -104,7 +104,7 @@ pub struct Evidence {
     /// The router's routes are accounted for up to this time.
     routed_until: Option<Time>,
     has_seen_a_route: bool,
-    /// When a datagram from the edge last reached some switch, as of the last time for which no route was known.
+    /// When a packet last reached some switch that was ready, as of the last time for which no route was known.
     reached_at: Time,
 }
 
@@ -315,12 +315,12 @@ impl Evidence {
         self.routed_until = Some(until);
     }
 
-    /// Some router may have had no route. But only a time in which no switch got anything can have taken all of a flow's packets,
+    /// Some router may have had no route. But only a time in which no ready switch got any packet can have taken all of a flow's packets,
     /// so the rest is a short loss, and its flows give way to new ones.
     fn note_unrouted(&mut self, began: Time, ended: Time) {
         self.note_short(began, ended);
         self.note(began.max(self.reached_at), ended);
-        let words = self.heard.values().map(|it| it.word);
+        let words = self.heard.values().map(|it| it.word).filter(|it| it.is_ready);
         let reached = words.filter_map(|word| Some(word.earliest(word.continuity?.reached_at)));
         self.reached_at = reached.fold(self.reached_at, Time::max);
     }
@@ -388,15 +388,14 @@ mod tests {
     fn the_wait_for_the_router_is_a_long_loss_only_while_no_packet_comes() {
         let table = RoutingTable::new(0, ConfigFile::default().resolve([1, 2]).unwrap());
         let (timing, at) = (Timing::new(&table), |seconds| Time::ZERO + Duration::from_secs(seconds));
-        let is_long = [100, 115].map(|packets_from| {
+        let is_long = [(100, true), (115, true), (100, false)].map(|(packets_from, is_ready)| {
             let mut evidence = Evidence::default();
             evidence.follow(at(100), &table, &Changed::default());
             for (last, now) in (100..130).map(|second| (at(second), at(second + 1))) {
                 let reached_at = if now > at(packets_from) { now } else { at(99) };
                 let continuity = Continuity { used_from: at(133), reached_at, ..Continuity::default() };
                 let sample = Sample { asked_at: now, reading: now, answered_at: now };
-                let word =
-                    Word { life: Incarnation(1), sample, is_ready: true, continuity: Some(continuity) };
+                let word = Word { life: Incarnation(1), sample, is_ready, continuity: Some(continuity) };
                 let last = Before { asked_at: last, watermark: last, routed_until: Time::NEVER };
                 evidence.handle_word(SwitchId(0), word, last, true, &timing);
                 evidence.review(now, now, Duration::ZERO);
@@ -404,7 +403,7 @@ mod tests {
             assert!(evidence.losses.is_any_within(at(130), Duration::ZERO));
             evidence.losses.long.hold(at(130), Duration::from_mins(1)).is_some()
         });
-        assert_eq!(is_long, [false, true]);
+        assert_eq!(is_long, [false, true, true]);
     }
 
     #[test]

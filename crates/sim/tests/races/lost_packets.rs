@@ -140,6 +140,19 @@ fn a_link_that_stays_down_keeps_no_flow_once_packets_have_come_by_another() {
 }
 
 #[test]
+fn a_strangers_datagram_shows_no_other_link() {
+    let script = &mut quiet();
+    let flow = open(script);
+    set_links(silence_the_edge(script, s(50)), false).wait(s(1));
+    for node in &mut script.world.nodes {
+        let Some(process) = &mut node.process else { continue };
+        let now = process.clock.read(script.world.now);
+        process.machine().handle_edge(now, now, ([192, 0, 2, 99], 9).into(), b"anybody there?");
+    }
+    is_kept_until_the_router_must_be_back(set_links(script.wait(s(49)), true), flow);
+}
+
+#[test]
 fn a_restored_tier_refuses_lost_flows_until_the_router_must_be_using_its_switches() {
     let script = &mut quiet();
     let (flow, backup) = (open(script), script.world.back_up());

@@ -90,7 +90,7 @@ impl Drops {
     }
 
     /// The router may send to a link that is down for its hold time. And the switch is no route until the edge shows that it has
-    /// another link. The latest datagram from there came at `reached_at`.
+    /// another link. The latest packet from there came at `reached_at`.
     pub fn review_links(&mut self, now: Time, reached_at: Time, timing: &Timing) {
         let Some(unplugged_at) = self.unplugged_at else { return };
         if now - unplugged_at < timing.router_leaves_within {

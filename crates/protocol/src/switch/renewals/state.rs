@@ -29,6 +29,9 @@ pub struct Renewals {
     pub unlisted: BTreeMap<WorkerId, SocketAddr>,
     pub(super) gossip: LatelyReady,
     pub drops: Drops,
+    /// When the latest packet for some slot came, and how many had then. A stranger's datagram may have come by any way.
+    pub(super) reached_at: Time,
+    steered: u64,
     /// The latest request that seemed to come from another host, and when.
     pub(super) remote_ask: Option<(Owner, Time)>,
     /// Once it is leaving, when the router must have left it.
@@ -58,6 +61,12 @@ pub(super) struct Grant {
 }
 
 impl Renewals {
+    pub fn note_steered(&mut self, steered: u64, read_until: Time) {
+        if std::mem::replace(&mut self.steered, steered) != steered {
+            self.reached_at = read_until;
+        }
+    }
+
     pub fn follow(&mut self, table: &RoutingTable) {
         self.roster = Roster::of(table);
         self.drops.is_first_route |= table.voters == Voters::default();
