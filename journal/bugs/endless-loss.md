@@ -17,6 +17,7 @@ A successor cannot tell a new flow from a dead owner's flow whose packets have a
 for as long as it lasted, and the guards of streams would use up the ports. So it waits for the router's hold time and two more timeouts, which gives a live flow at least three more tries.
 
 A switch could say whose packets it has shed, by slot or by a digest of the flow. The wait could then go on for those alone. That has not been built, and would leave the packets that a full socket drops, which no process sees.
+It would also add work for each shed packet, just when the switch is short of time. And a flood of forged flows would fill any digest of bounded size, so the wait would still need its bound.
 
 ## Why no system could mend all of it
 Let a switch's socket overflow for an instant in every timeout, from a death until some time *t*. In one run the dead owner's client sends just at those instants. In the other it has never sent. In both it sends at *t*.

@@ -27,6 +27,9 @@ Flows give way a quarter of the span of their ages at a time, oldest first, unti
 While the losses go on, a port serves the same server again after four timeouts and the router's hold time, where it takes two timeouts without them. Less would let a stream that had lost its packets [reach the next client](endless-loss.md) sooner.
 So one address then carries at most 75 new flows a second to one server, and not 160.
 
+No system could have both. Let a switch's socket overflow for an instant in every timeout after a flow's last packet. In one run its server goes on sending, just at those instants, so the flow is live. In the other the server has stopped.
+Every node sees the same in both. To give that port to another client after two timeouts, as is done without losses, passes it the first run's stream. So the port must rest for longer in the second run too, and only the length of that rest is a choice.
+
 The first test was run again, with a timeout of 4 s. At 30% of the ports nothing was refused. At 50%, from 40% to 82% of each second's flows opened once the ports had run out, where before none did for 15 s at a time.
 
 ## Tests
