@@ -27,3 +27,6 @@ Our first idea was to count the packets that were offered. That would still coun
 
 ## Tests
 `an_operation_that_ends_before_a_death_is_noticed_is_judged_by_the_load_before_that` in `crates/lab/src/judge/tests.rs`.
+
+With real processes, the old judge called the shrink uneven in four runs of four, and the new one in none of four. In one of the latter the shrink outlasted the failover, and two were not looked at for that.
+All eight failed for delay, and three of the new build's also shed packets. Compilers shared their cores, and up to 15 s was stolen from a run.
