@@ -114,6 +114,11 @@ fn the_gap_between_rounds_follows_the_time_that_the_host_has_to_spare() {
         let rounds = Vec::from_iter(moments(&script, &["log: planned"]).into_keys());
         let is_after_gap = |&a: &Time, &b: &Time| (ms(gap - 3)..ms(gap + 16)).contains(&(b - a));
         assert!(rounds[..5].is_sorted_by(is_after_gap), "with {spare:?} to spare: {rounds:?}");
+        let first_grant = moments(&script, &["log: granted"]).into_keys().next().unwrap();
+        assert!(
+            first_grant - rounds[0] < ms(70),
+            "with {spare:?} to spare, a copy waited until {first_grant:?}"
+        );
         script.end();
     }
 }

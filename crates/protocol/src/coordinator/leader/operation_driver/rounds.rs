@@ -54,8 +54,10 @@ pub struct Rounds {
 /// What one round may still begin.
 pub struct Round<'a> {
     pub cluster: &'a ClusterState,
-    /// The hosts that sit it out.
+    /// The hosts that sit it out,
     behind: BTreeSet<Host>,
+    /// and those for which it only grants. Their copies would go stale before their next round.
+    resting: BTreeSet<Host>,
     slots_each: usize,
     /// The slots that it has planned, in all and for each host.
     slots: usize,
@@ -91,11 +93,13 @@ impl Rounds {
             self.steps.iter().filter(|&(&epoch, &at)| now - at < LONGEST_STEP && !is_ready(epoch));
         let moves = unfinished.filter_map(|(epoch, _)| cluster.moves.get(epoch));
         let busy = moves.flat_map(|open| hosts([open.of.source, open.of.destination], cluster));
-        let behind = rests.into_keys().chain(busy).collect();
-        Some(Round { behind, slots_each: self.slots_each, ..Round::unlimited(cluster) })
+        let nearly_due =
+            rests.iter().filter(|&(_, &until)| until - now < SHORTEST_GAP).map(|(&host, _)| host);
+        let (behind, resting) = (nearly_due.chain(busy).collect(), rests.into_keys().collect());
+        Some(Round { behind, resting, slots_each: self.slots_each, ..Round::unlimited(cluster) })
     }
 
-    /// When the next round may be at the soonest, and until when each host that is between two of its own sits them out.
+    /// When the next round may be at the soonest, and until when each host that is between two of its own rests.
     fn rests(&self, now: Time, detector: &FailureDetector) -> (Time, BTreeMap<Host, Time>) {
         let gaps =
             BTreeMap::from_iter(detector.spare_time.hosts(now).map(|(host, it)| (Some(host), gap(it))));
@@ -106,7 +110,7 @@ impl Rounds {
         (due_at, rests.filter(|&(_, until)| now < until).collect())
     }
 
-    /// A batch that plans or grants a move is a round.
+    /// A batch that plans or grants a move is a round, but not for a host that rests.
     pub fn follow(
         &mut self,
         now: Time,
@@ -115,6 +119,7 @@ impl Rounds {
         detector: &FailureDetector,
     ) {
         self.steps.retain(|_, at| now - *at < LONGEST_STEP);
+        let (_, resting) = self.rests(now, detector);
         for record in batch {
             let of = match record {
                 Record::Planned(of) => of,
@@ -122,7 +127,8 @@ impl Rounds {
                 _ => continue,
             };
             self.steps.insert(of.epoch, now);
-            self.last_at.extend(hosts([of.source, of.destination], cluster).map(|host| (host, now)));
+            let hosts = hosts([of.source, of.destination], cluster).into_iter();
+            self.last_at.extend(hosts.filter(|host| !resting.contains_key(host)).map(|host| (host, now)));
         }
         let (due_at, rests) = self.rests(now, detector);
         self.wake_at =
@@ -139,7 +145,8 @@ fn gap(spare: f32) -> Duration {
 impl<'a> Round<'a> {
     /// For a plan that has no rounds.
     pub fn unlimited(cluster: &'a ClusterState) -> Self {
-        Self { cluster, behind: BTreeSet::new(), slots_each: usize::MAX, slots: 0, slots_of: BTreeMap::new() }
+        let (behind, resting, slots_of) = Default::default();
+        Self { cluster, behind, resting, slots_each: usize::MAX, slots: 0, slots_of }
     }
 
     /// One host that is ready is enough, or two that are behind by turns would let the copy go stale.
@@ -149,8 +156,9 @@ impl<'a> Round<'a> {
 
     pub fn may_plan(&self, parties: [Owner; 2]) -> bool {
         let has_room = |host| self.slots_of.get(host).is_none_or(|&slots| slots < self.slots_each);
+        let is_due = |host| !self.behind.contains(host) && !self.resting.contains(host);
         self.slots / HOSTS_WORTH < self.slots_each
-            && hosts(parties, self.cluster).iter().all(|host| !self.behind.contains(host) && has_room(host))
+            && hosts(parties, self.cluster).iter().all(|host| is_due(host) && has_room(host))
     }
 
     pub fn note_plan(&mut self, of: &Move) {
