@@ -52,9 +52,19 @@ fn a_large_tier_begins_a_few_moves_at_a_time_and_their_flips_share_a_message() {
 
 #[test]
 fn a_change_of_the_table_that_has_only_flips_waits_for_more() {
+    changes_wait_for_more_flips(None, ms(900));
+}
+
+#[test]
+fn it_does_though_no_move_is_open_between_two_rounds() {
+    changes_wait_for_more_flips(Some(0.09), ms(1600));
+}
+
+fn changes_wait_for_more_flips(host_spare: Option<f32>, ends_within: Duration) {
     let mut script = tier(200);
-    script.world.transcript = Transcript::new(Detail::Messages);
-    assert_eq!(script.begin(Goal::Scale(8)).wait(ms(900)).outcome(), Some(Outcome::Complete));
+    script.world.host_spare = host_spare;
+    script.skip(ms(300)).world.transcript = Transcript::new(Detail::Messages);
+    assert_eq!(script.begin(Goal::Scale(8)).wait(ends_within).outcome(), Some(Outcome::Complete));
     let changes = Vec::from_iter(moments(&script, &["switch 150 from", "Changes {"]).into_keys());
     // The last flip waits for nothing.
     let [earlier @ .., _] = &changes[..] else { panic!("the switch has had no changes") };
@@ -107,13 +117,17 @@ fn a_round_waits_for_the_moves_of_the_last() {
 
 #[test]
 fn the_gap_between_rounds_follows_the_time_that_the_host_has_to_spare() {
-    for (spare, gap) in [(Some(0.5), 32), (Some(0.16), 50), (None, 64), (Some(0.09), 120), (Some(0.0), 200)] {
+    let cases = [(0.5, 32, 32), (0.16, 100, 50), (0.09, 200, 120), (0.0, 200, 200)];
+    let cases = cases.map(|(spare, first_gap, gap)| (Some(spare), first_gap, gap));
+    for (spare, first_gap, gap) in cases.into_iter().chain([(None, 64, 64)]) {
         let mut script = tier(25);
         script.world.host_spare = spare;
         assert_eq!(script.skip(ms(300)).begin(Goal::Scale(8)).wait(s(3)).outcome(), Some(Outcome::Complete));
         let rounds = Vec::from_iter(moments(&script, &["log: planned"]).into_keys());
         let is_after_gap = |&a: &Time, &b: &Time| (ms(gap - 3)..ms(gap + 16)).contains(&(b - a));
-        assert!(rounds[..5].is_sorted_by(is_after_gap), "with {spare:?} to spare: {rounds:?}");
+        assert!(rounds[3..6].is_sorted_by(is_after_gap), "with {spare:?} to spare: {rounds:?}");
+        // Until the reports show what the rounds take, that is taken to be half.
+        assert!(rounds[1] - rounds[0] > ms(first_gap - 3), "with {spare:?} to spare: {rounds:?}");
         let first_grant = moments(&script, &["log: granted"]).into_keys().next().unwrap();
         assert!(
             first_grant - rounds[0] < ms(70),

@@ -31,6 +31,8 @@ const SHORTEST_GAP: Duration = Duration::from_millis(32);
 const KEPT_SPARE: f32 = 0.04;
 /// and beyond that, each leaves all its cores idle for this long. A round of a large plan takes about as much from 32 cores.
 const IDLE_EACH_ROUND: Duration = Duration::from_millis(6);
+/// A host's reports show what its rounds take only so long after the first.
+const MEASURED_AFTER: Duration = Duration::from_millis(200);
 /// A move may be slow for reasons of its own, and its hosts' others must go on.
 const LONGEST_STEP: Duration = Duration::from_millis(200);
 /// A plan is spread over no more rounds than this, however large the tier is.
@@ -43,6 +45,7 @@ const HOSTS_WORTH: usize = 2;
 pub struct Rounds {
     /// A round plans no further move for a host once that host's moves have this many slots.
     slots_each: usize,
+    first_at: Option<Time>,
     /// When each host last took part in one.
     last_at: BTreeMap<Host, Time>,
     /// The moves that have lately been planned or granted, and when.
@@ -71,8 +74,13 @@ impl Rounds {
     /// For a plan that moves so many slots. One that `relieves` an overloaded worker has none, since packets are shed until it ends.
     pub fn new(slots: usize, relieves: bool, timing: &Timing) -> Option<Self> {
         let slots_each = slots.div_ceil(MOST_ROUNDS).max(LEAST_SLOTS);
-        let rounds =
-            Self { slots_each, last_at: BTreeMap::new(), steps: BTreeMap::new(), wake_at: Time::NEVER };
+        let rounds = Self {
+            slots_each,
+            first_at: None,
+            last_at: BTreeMap::new(),
+            steps: BTreeMap::new(),
+            wake_at: Time::NEVER,
+        };
         (timing.is_large && slots > LEAST_SLOTS && !relieves).then_some(rounds)
     }
 
@@ -101,8 +109,10 @@ impl Rounds {
 
     /// When the next round may be at the soonest, and until when each host that is between two of its own rests.
     fn rests(&self, now: Time, detector: &FailureDetector) -> (Time, BTreeMap<Host, Time>) {
-        let gaps =
-            BTreeMap::from_iter(detector.spare_time.hosts(now).map(|(host, it)| (Some(host), gap(it))));
+        let is_measured = self.first_at.is_some_and(|at| now - at >= MEASURED_AFTER);
+        let left = |spare: f32| if is_measured { spare } else { spare.midpoint(KEPT_SPARE) };
+        let gaps = detector.spare_time.hosts(now).map(|(host, spare)| (Some(host), gap(left(spare))));
+        let gaps = BTreeMap::from_iter(gaps);
         let shortest = gaps.values().copied().fold(USUAL_GAP, Duration::min);
         let due_at = self.last_at.values().max().map_or(Time::ZERO, |&at| at + shortest);
         let rests =
@@ -127,6 +137,7 @@ impl Rounds {
                 _ => continue,
             };
             self.steps.insert(of.epoch, now);
+            self.first_at.get_or_insert(now);
             let hosts = hosts([of.source, of.destination], cluster).into_iter();
             self.last_at.extend(hosts.filter(|host| !resting.contains_key(host)).map(|host| (host, now)));
         }
