@@ -63,3 +63,33 @@ The gain is mostly in the scale in, which had the most part-filled moves. About 
 
 A scale still forwards 320,000 packets, and each is sent to its destination a second time, since only that draws an acknowledgement. A destination reads four times a tick meanwhile; twice might save 0.15 cores.
 Reaching one core would take a switch that learns of a flip without a message of its own, and a pre-copy that wakes nobody between ticks.
+
+## On family 25
+
+Two profiles of 2421a3bb compared a scale with the same tier at rest at 64 instances. **A scale added 2.3 to 2.8 cores to the tier and its control plane,** and next to nothing to the runner. One of the two ran on a full host and took 3.6 s for each scale.
+The earlier figure of five to seven also counts what 64 instances cost beyond 40 at rest, which was about 2.7 cores in the same run. Drift of the host's speed is not taken out of any of these.
+
+| where | cause | cores, on the full host |
+| --- | --- | --- |
+| instances, 1.3 | import, export, digest, AES-GCM and copies of the records | 0.3 |
+| | fresh pages, for the tables and for the buffers of parts | 0.2 |
+| | the allocator | 0.1 |
+| | more turns, and hundreds of functions with under 0.02 each | 0.7 |
+| switches, 0.7 | new routes, and decoding them | 0.15 |
+| | packets that were set aside, and polling their links | 0.15 |
+| | the allocator | 0.1 |
+| | the rest | 0.3 |
+| leader and log | | 0.5 |
+
+Holds that abort when in doubt were suspected of a cost. Seven scales with no fault, in those profiles and two later runs, had one abort among them. So they are not the cause on a host that keeps its cores.
+
+**The buffers of parts were faulted in afresh each time.** Fixing glibc's threshold for mapped blocks also fixes, at 128 KiB, how much free room its heap keeps. A part is 196 KB, and is copied into TLS records at the source and into patches at the destination.
+These are the instances' page faults in one scale of an eighth of the tier, with one build and one run each.
+
+| the heap may keep | faults | of those, not in a table | `cpu_s` of both scales |
+| --- | --- | --- | --- |
+| 128 KiB | 12,700 | 9,800 | 0.19, 0.20 |
+| **1 MiB** | 2,200 | 1,000 | 0.22, 0.22 |
+| 2 MiB, in a run that fell behind | 6,500 | 2,600 | 0.23, 0.56 |
+
+The faults are gone, which by the profile is about 0.1 cores of a whole scale. The time that was charged to the copies shows no gain, so the change is kept for the count alone. It costs up to 1 MiB a worker.

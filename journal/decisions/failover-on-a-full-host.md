@@ -47,5 +47,19 @@ It was kept, as b771f524, because it only removes messages that say nothing. In 
 
 A tier on separate hosts does not pay these costs 200 times on one machine. The scenario has not run on such a tier.
 
+## A profile on family 25
+At 2421a3bb the scenario was cut to 12 s, with the switch and the instance killed and the leader spared. It **passed** under `perf`, with 49 ms and 6.6 cores idle on average. These were the failover's costs, beyond those of the scale.
+
+| cost | measured | change |
+| --- | --- | --- |
+| The switches write their tables, once as the switch joins and once at the fence. | 3 to 3.6 cores for 0.1 s, each time. A quarter of it is the encoding, which called `memmove` for every integer. | The writes are spread over 250 ms, and the encoder copies short integers itself. A failover is about 75 ms longer with 200 switches. |
+| While a node is silent, a worker reviews its whole watermark at each renewal. A host that is 50 ms behind does the same. | about 0.2 cores | A large tier's renewals share one review a turn. |
+| It also counts the voters that it has not heard, by a search for each. | 0.1 cores | It goes over the two sorted lists once. |
+| It looks through its slots for redirects. | 0.1 cores | none |
+| The switches look through their stores for each successor. | 3 cores for 0.06 s | None at this size. [A very busy switch](../bugs/death-stalls-switches.md) now puts most of that off. |
+| The scale goes on. | 2.5 cores | [It slows down as the host fills.](rounds-by-host.md#on-one-host) |
+
+**These changes have not been timed.** The one run that had them lost 155 s to the hypervisor, and failed with 129 ms. Not to write the table when a switch has only rejoined would remove the first burst, and was not built.
+
 ## Tests
 `a_late_switch_is_told_only_of_the_moves_that_it_has_missed` in `crates/sim/tests/races/moves/rounds.rs` fails with the old rule.

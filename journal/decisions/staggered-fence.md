@@ -36,6 +36,8 @@ In the last run the rise at the fence was gone, and the one that is left came wi
 
 Three runs each on family 25, in turn with a build that lacks it, [all failed, and showed no gain](failover-on-a-full-host.md).
 
+The writes have [since been spread over 250 ms](failover-on-a-full-host.md#a-profile-on-family-25), which makes both figures below two and a half times as long.
+
 ## What it costs
 A failover waits for a majority of the switches, which is about 50 ms longer. One that must wait for all of them is 100 ms longer.
 
