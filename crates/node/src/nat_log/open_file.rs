@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::SystemTime;
 
-use nix::fcntl::{FallocateFlags, fallocate};
 use tracing::error;
 
 use super::chain::Chain;
@@ -18,8 +17,6 @@ use super::{EXTENSION, Line, Troubles};
 
 const TAKEN_AWAY: &str =
     "another program has deleted, renamed or truncated the open NAT log; leave that to `ferry prune`";
-/// A file that is longer than this takes up to so much more room.
-const RESERVED_BYTES: u64 = 1 << 20;
 
 pub struct OpenFile {
     dir: PathBuf,
@@ -72,21 +69,9 @@ impl OpenFile {
         if !self.is_intact()? {
             self.replace(TAKEN_AWAY)?;
         }
-        self.reserve();
         self.file.write_all_at(&self.tail[self.written..], self.tail_at + self.written as u64)?;
         self.written = self.tail.len();
         Ok(())
-    }
-
-    /// Takes the blocks for a busy file's next lines ahead of time, so that a sync need not save the file system's map of free
-    /// blocks too. The file's length stays as it is. If this fails, the write takes its own blocks.
-    fn reserve(&self) {
-        let [from, to] =
-            [self.written, self.tail.len()].map(|it| (self.tail_at + it as u64) / RESERVED_BYTES);
-        if from < to {
-            let (start, bytes) = ((to * RESERVED_BYTES).cast_signed(), RESERVED_BYTES.cast_signed());
-            fallocate(&self.file, FallocateFlags::FALLOC_FL_KEEP_SIZE, start, bytes).ok();
-        }
     }
 
     /// Puts every line on the disk, by `sync`. Once that has failed, Linux takes the pages for clean, and a second
@@ -168,18 +153,6 @@ mod tests {
         }
         open.write().unwrap();
         assert_eq!(fs::read_to_string(&open.path).unwrap().lines().count(), 4);
-    }
-
-    #[test]
-    fn the_room_that_a_busy_file_takes_ahead_is_no_part_of_it() {
-        let dir = tempfile::tempdir().unwrap();
-        let mut open = OpenFile::create(dir.path(), Arc::default()).unwrap();
-        (0..20_000).for_each(|_| open.append(&Line { time: SystemTime::UNIX_EPOCH, entry: Entry::Alive }));
-        open.save(File::sync_data).unwrap();
-        let text = fs::read_to_string(&open.path).unwrap();
-        assert!(
-            text.len() as u64 > RESERVED_BYTES && text.lines().count() == 20_000 && text.ends_with("}\n")
-        );
     }
 
     #[test]

@@ -75,8 +75,6 @@ pub struct Recorder {
     pub precedes_packets: bool,
     /// Whether the worker is amid a pass over its switches' packets, whose new flows should share one sync.
     pub has_more_to_read: bool,
-    /// When the worker's next turn is due, if it keeps to its host's tick.
-    pub next_tick: Option<Time>,
     /// The time of the oldest entry that needs a sync soon, and for which none has been asked.
     pressing_since: Option<Time>,
     /// Its thread, if that must be told of new entries.
@@ -142,7 +140,6 @@ impl Recorder {
             queued: 0,
             precedes_packets: false,
             has_more_to_read: false,
-            next_tick: None,
             pressing_since: None,
             scribe: None,
             farewell: None,
@@ -190,16 +187,12 @@ impl Recorder {
             _ => turns.unsynced.push_back((self.queued, now)),
         }
         drop(turns);
-        let Troubles { saved, wanted, worker_looks_at_ns, .. } = &*self.troubles;
+        let Troubles { saved, wanted, .. } = &*self.troubles;
         if self
             .pressing_since
             .take_if(|since| !self.has_more_to_read || now - *since >= LONGEST_PASS)
             .is_some()
         {
-            // Flows that have missed one tick do not wait for another.
-            let was_prompt = saved.load(Relaxed) >= wanted.load(Relaxed);
-            worker_looks_at_ns
-                .store(self.next_tick.filter(|_| was_prompt).map_or(0, Time::as_nanos), Relaxed);
             wanted.store(self.queued, Relaxed);
         }
         self.scribe.iter().filter(|_| saved.load(Relaxed) < wanted.load(Relaxed)).for_each(Thread::unpark);

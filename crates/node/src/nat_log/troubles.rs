@@ -19,13 +19,11 @@ pub struct Troubles {
     pub(super) saved: AtomicU64,
     /// How many should be there as soon as they can.
     pub(super) wanted: AtomicU64,
-    /// The worker has a turn at this time anyway, so a sync that ends before it need not wake the worker.
-    pub(super) worker_looks_at_ns: AtomicU64,
     /// Only the worker's thread takes this lock.
     pub(super) turns: Mutex<Turns>,
     /// Whether new flows wait for their lines.
     pub(super) waits: bool,
-    /// It is called when `saved` has risen, unless the worker will soon see that by itself.
+    /// It is called whenever `saved` has risen.
     pub wake_worker: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 

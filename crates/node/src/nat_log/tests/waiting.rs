@@ -114,35 +114,6 @@ fn the_end_of_a_flow_reaches_the_disk_though_nobody_asks() {
 }
 
 #[test]
-fn a_sync_is_left_for_the_workers_next_tick_unless_the_last_one_is_late() {
-    let (mut recorder, _entries) = waiting(100);
-    let looks_at = [(1, true), (2, false), (3, false), (4, true)].map(|(now, is_saved)| {
-        recorder
-            .troubles
-            .saved
-            .fetch_max(u64::from(is_saved) * recorder.troubles.wanted.load(Relaxed), Relaxed);
-        recorder.next_tick = Some(at(now + 1));
-        turn(&mut recorder, now, &[leased(9)], note(now, true));
-        Time::from_nanos(recorder.troubles.worker_looks_at_ns.load(Relaxed))
-    });
-    assert_eq!(looks_at, [at(2), Time::ZERO, Time::ZERO, at(5)]);
-}
-
-#[test]
-fn a_worker_whose_tick_never_comes_is_woken_all_the_same() {
-    let dir = tempfile::tempdir().unwrap();
-    let mut recorder = Recorder::start(dir.path(), Default::default(), true).unwrap();
-    let (wake, woken) = mpsc::channel();
-    recorder.troubles.wake_worker.get_or_init(|| Box::new(move || _ = wake.send(())));
-    recorder.next_tick = Some(Time::NEVER);
-    turn(&mut recorder, 1, &[leased(9)], note(1, true));
-    while woken.recv_timeout(Duration::from_secs(60)).map(|()| recorder.troubles.synced_until()).unwrap()
-        < at(1)
-    {}
-    recorder.finish().unwrap();
-}
-
-#[test]
 fn a_stall_takes_no_more_memory_as_time_passes() {
     let (mut recorder, entries) = waiting(2);
     (1..1000).for_each(|now| _ = turn(&mut recorder, now, &[leased(9999)], None));
