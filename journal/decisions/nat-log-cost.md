@@ -35,7 +35,7 @@ The guess was that syncs were nearly all of the gap. They were about half.
 **What is left.** A large tier on one host syncs once in a tick of 8 ms, so the first change does nothing for it. `harborline-half` with the log on, cut to 11 s, was invalid in two runs on family 25 and met its time limit in the third.
 An instance cost 1,420 to 1,430 ns against 740 to 840 without the log. Those two runs had 80 and 95 s stolen. On family 26 it carried the rate, and failed with a pause of 74 ms.
 That profile is flat: 112 ns in the logs' threads, of which 81 are in the kernel, and no function of the worker's part above 23. Its 64 instances share one disk, as real ones would not.
-The next step would be to format each line once, for both the spool and the file.
+[A later entry](nat-log-syncs.md) goes on from there.
 
 ## Named tenants
 
