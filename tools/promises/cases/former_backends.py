@@ -12,6 +12,8 @@ from .log import lose_the_log
 from .medley import INSTANCES, add_tenant, tier
 
 SHORT = 'timeouts = { udp = "5s", icmp = "5s", dns_ntp = "5s", port_hold_down = "5s", inherited_ports = "5s" }'
+# A restored tier's quarantine runs only once the router must be using its switches.
+QUICK_ROUTER = '\ntiming.router_hold_time = "1s"'
 SERVICE, BACKEND = ("198.51.100.9", 443), ("10.0.0.2", 8443)
 CLIENTS = [(f"100.64.0.{n}", 2000) for n in range(1, 51)]
 TRANSLATED = "got the backend's answers from a pool address"
@@ -23,7 +25,7 @@ def former_backend(restores: int) -> None:
     """Only the switches' disks know of a backend. Every node restarts twice before the backup's configuration is confirmed."""
     timeouts = 'timeouts = { udp = "4s", dns_ntp = "4s", icmp = "4s", port_hold_down = "4s" }'
     backend, nodes = ("10.9.0.1", 8080), [*INSTANCES, *COORDINATORS, *SWITCHES]
-    with tier({}, settings=timeouts) as t:
+    with tier({}, settings=timeouts + QUICK_ROUTER) as t:
         add_tenant(t, "acme", 11)
         require(t.on_log("backup old")[0] == 0, "no backup")
         t.must("vip add 198.51.100.7:8443 10.9.0.1:8080 --tenant acme")
@@ -69,7 +71,7 @@ def expect_none_translated(seen: list[Seen]) -> None:
 @case("former-backend:no-survivor", "B6", 45, "answers-leave-by-nat", SLEEPS, fails=TRANSLATED)
 def no_survivor() -> None:
     """A backend is newer than the backup, and the switches' disks are lost with the log. It goes on answering its clients."""
-    with Tier(SHORT) as t:
+    with Tier(SHORT + QUICK_ROUTER) as t:
         add_tenant(t, "acme", 11)
         require(t.on_log("backup saved")[0] == 0, "no backup")
         serve_clients(t)
