@@ -18,7 +18,7 @@ With `UDP_GRO` the kernel gives a buffer and a segment size. That is either a ru
 
 ## Fix
 
-The edge's socket never has that option, so the kernel cuts both kinds by flags that only it can see. `TunnelEndpoint` is the only socket that the edge accepts. The guess, and the switch's own cutting of UDP, are deleted.
+The socket for plain VXLAN never has that option, so the kernel cuts both kinds by flags that only it can see. `TunnelEndpoint` is the only socket that the edge accepts. The guess, and the switch's own cutting of UDP, are deleted.
 [The decision](../decisions/no-receive-offload.md) has the other options and the cost.
 
 The rest of the edge was then read for the same mistake:

@@ -40,3 +40,13 @@ The release build then ran `harborline`'s traffic through two switches and two i
 
 A third pair with bundles is left out: neither run passed, on a machine that had other work, and that was not traced. Their switches took 195 and 227.
 The runner sends all of a switch's plain datagrams from one port and in runs, which is the offload's best case. There the loss is 1.8 µs a packet in all.
+
+## Bundles got it back
+
+With 200 switches the loss was larger than that estimate: [14 ns a small packet in the switch alone, and 52 with mixed sizes](lines-in-flight.md). So the second socket was built after all.
+
+- **Steering.** The two sockets share the address by `SO_REUSEPORT`, and a classic BPF program picks one by a datagram's first four bytes. That needs no privilege. The first socket is bound without the option, so a second switch still fails at a taken address.
+- **The safe case.** The kernel falls back on a hash if it cannot run the program. So the switch cuts a run only if it begins with a bundle's header. Any other run is dropped, and counts as an overflow of the socket.
+- **Order.** A datagram is passed on only once the other socket has shown a later timestamp, or has been found empty since. That costs one more system call for each batch, so the second socket is bound only when two full bundles have come back to back.
+- **The wall clock.** Timestamps go by it. One that lies in the future is taken to be from before the clock was set back. If the clock goes back by less than two queued datagrams then wait, and those are one bundle and one plain datagram of the same flow, they can still change places. The kernel has no other clock for a socket.
+- **Where it does not help.** A wildcard address gets no second socket, since both would be given each broadcast. A card's own GRO picks its socket by the hash, so by our reading of the kernel it joins only half of the senders' bundles. That was not measured. Plain VXLAN is as before.
