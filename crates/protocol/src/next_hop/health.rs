@@ -158,6 +158,19 @@ impl Health {
         self.firsts.get(&via).map(|&vni| (via, vni))
     }
 
+    /// When the last ping was sent that any router at this next hop has answered.
+    pub fn any_alive_at(&self, via: SocketAddr) -> Option<Time> {
+        self.first_router(via)?.any_alive_at
+    }
+
+    pub fn is_all_down(&self, via: SocketAddr) -> bool {
+        self.first_router(via).is_some_and(|first| first.all_down_since.is_some())
+    }
+
+    fn first_router(&self, via: SocketAddr) -> Option<&Router> {
+        Some(&self.routers[self.indices[&self.first_at(via)?]])
+    }
+
     /// Judges a router by its path, down which a ping has just been sent.
     pub fn note_ping(
         &mut self,

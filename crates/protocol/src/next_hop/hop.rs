@@ -8,7 +8,7 @@ use std::time::Duration;
 use ferry_wire::Time;
 use ferry_wire::barrier_ping::BarrierPing;
 
-use super::path::Path;
+use super::path::{Path, SILENT_AFTER};
 use crate::LIVENESS_PROBE_PORT;
 use crate::timing::before;
 
@@ -37,6 +37,10 @@ pub struct Hop {
     /// When it last fell silent, or answered again.
     pub liveness_changed_at: Time,
     pub limits_until: Time,
+    /// The same, but for what an outage explains. After one, no router gets its flows back until it has been probed.
+    pub limits_routers_until: Time,
+    /// It has just come back from being down, and until then its routers may answer repeats of pings that were lost meanwhile.
+    pub recovers_until: Time,
     pub alive_elsewhere_until: Time,
     pub given_up_until: Time,
     /// How many more slow answers in a row make it late.
@@ -55,6 +59,8 @@ impl Hop {
             probed_at: None,
             liveness_changed_at: Time::ZERO,
             limits_until: Time::ZERO,
+            limits_routers_until: Time::ZERO,
+            recovers_until: Time::ZERO,
             alive_elsewhere_until: Time::ZERO,
             given_up_until: Time::ZERO,
             slow_answers_left: LATE_AT_FIRST_AFTER,
@@ -88,6 +94,9 @@ impl Hop {
     pub fn note_whether_dropped(&mut self, now: Time, round_trip: Duration, unanswered_for: Duration) {
         if round_trip < unanswered_for {
             self.limits_until = now + LIMITS_FOR;
+            if unanswered_for < SILENT_AFTER && now >= self.recovers_until {
+                self.limits_routers_until = self.limits_until;
+            }
         }
     }
 

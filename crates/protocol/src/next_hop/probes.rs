@@ -32,6 +32,10 @@ const LONGEST_GRACE: Duration = Duration::from_secs(3);
 const ROUTER_GAP_PARTS: u32 = 8;
 /// Probes of further routers that are later than this are not made up for.
 const LONGEST_CATCH_UP: Duration = Duration::from_millis(20);
+/// A worker wakes for them no more often than this. With thousands of routers, to wake costs far more than to probe.
+const ROUTER_WAKE_GAP: Duration = Duration::from_millis(1);
+/// Once no router at a next hop has answered for this long, their probes keep a [`PROBE_GAP`] apart until one does.
+const ROUTERS_SILENT_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct Probes {
@@ -45,6 +49,8 @@ pub struct Probes {
     new_checks: BTreeSet<SocketAddr>,
     /// For each next hop that has further routers: when one is next probed, and the VNI that their turns have come to.
     router_turns: BTreeSet<(Time, RouterId)>,
+    /// When one was last probed.
+    router_probed_at: Time,
     /// How many workers the tier has, and how many come before this one, as of this version of the routing table.
     workers: u32,
     rank: u32,
@@ -139,20 +145,24 @@ impl NextHops {
             self.probes.router_turns.pop_first();
             let (longest_gap, phase) =
                 ((TIER_PROBE_GAP * self.probes.workers).min(PROBE_EVERY), self.probes.phase());
+            let has_answers = self.health.any_alive_at(via).is_some_and(|at| now - at < ROUTERS_SILENT_AFTER);
             let Some(hop) = self.hop_mut(via) else { continue };
             let Some((&vni, _)) = hop.routers.range(from..).chain(&hop.routers).next() else { continue };
             let is_first = hop.router_gap.is_none();
-            let known_gap = hop.router_gap.filter(|_| now >= hop.limits_until);
+            let known_gap = hop.router_gap.filter(|_| now >= hop.limits_routers_until);
             let least_gap = known_gap.map_or(longest_gap, |gap| gap - gap / ROUTER_GAP_PARTS);
             hop.router_gap = Some(least_gap);
             let gap = least_gap.max(PROBE_EVERY / hop.routers.len() as u32);
+            let gap = if has_answers { gap } else { gap.max(PROBE_GAP) };
             let round_trip = hop.paths[0].round_trip;
             self.change_path(PathId::to_further((via, vni)), |path| path.probe_router(round_trip));
             let since = if now - at < LONGEST_CATCH_UP && !is_first { at } else { now };
             let gap = if is_first { gap.mul_f64(phase) } else { gap };
             self.probes.router_turns.insert((since + gap, (via, vni + 1)));
+            self.probes.router_probed_at = now;
         }
-        self.probes.router_turns.first().map_or(Time::NEVER, |&(at, _)| at)
+        let due_at = self.probes.router_turns.first().map_or(Time::NEVER, |&(at, _)| at);
+        due_at.max(self.probes.router_probed_at + ROUTER_WAKE_GAP)
     }
 
     fn probe(&mut self, now: Time, via: SocketAddr, is_checked: bool) {

@@ -151,13 +151,24 @@ fn ping(egress: &mut Egress, seconds: Range<u64>, answers: impl Fn(SocketAddr, &
 }
 
 fn ping_at(egress: &mut Egress, now: Time, answers: impl Fn(SocketAddr, &[u8]) -> bool) {
-    let (mut membership, mut out) = (membership(), Outbox::default());
-    egress.flush(now, Duration::ZERO, ME, &mut membership, &mut out, &mut 0);
+    take_turn(egress, &mut membership(), now, answers);
+}
+
+/// Returns how many pings went, and when the worker would wake.
+fn take_turn(
+    egress: &mut Egress,
+    membership: &mut Membership,
+    now: Time,
+    answers: impl Fn(SocketAddr, &[u8]) -> bool,
+) -> (u64, Time) {
+    let (mut out, mut pings) = (Outbox::default(), 0);
+    let wake = egress.flush(now, Duration::ZERO, ME, membership, &mut out, &mut pings);
     for (_, datagram) in out.egress.iter().filter(|(exit, datagram)| answers(exit.path.via, datagram)) {
         let mut reply = edge::packets(datagram).next().unwrap().unwrap().1.to_vec();
         reply[size_of::<ipv4::Header>()] = icmp::ECHO_REPLY;
-        egress.handle_answer(now, BarrierPing::answered_by([1, 2], &reply).unwrap(), &mut membership);
+        egress.handle_answer(now, BarrierPing::answered_by([1, 2], &reply).unwrap(), membership);
     }
+    (pings, wake)
 }
 
 /// Sends a packet of this payload in each of 64 slots. Returns each datagram's next hop and size.
@@ -418,6 +429,43 @@ fn just_those_of_300_tenants_whose_routers_die_leave_their_next_hop_and_in_time(
             ping_at(&mut egress, at(ms * 1000), |via, it| via != hop(1) || !dead.contains(&vni_of(it)));
         }
         assert_eq!(tenants_that_avoid_the_first_next_hop(&egress, &tenants), Vec::from_iter(dead));
+    }
+}
+
+#[test]
+fn thousands_of_routers_are_probed_in_few_turns_and_only_slowly_while_none_answers() {
+    let tenants = config(&tenants_with_checked_routes(3000));
+    let (mut egress, mut membership, mut now) = (Egress::new(&tenants, 1400), membership(), Time::ZERO);
+    let mut run_for_a_second = |egress: &mut Egress, is_first_dead: bool| {
+        let (end, mut turns, mut pings) = (now + Duration::from_secs(1), 0, 0);
+        while now < end {
+            let (sent, wake) =
+                take_turn(egress, &mut membership, now, |via, _| !is_first_dead || via != hop(1));
+            (now, turns, pings) = (wake.max(now + Duration::from_micros(10)), turns + 1, pings + sent);
+        }
+        (turns, pings)
+    };
+    let (turns, pings) = [false; 3].map(|it| run_for_a_second(&mut egress, it))[2];
+    assert!(turns < 1500 && (5900..6100).contains(&pings), "{turns} turns, {pings} pings");
+    let (_, pings) = [true; 8].map(|it| run_for_a_second(&mut egress, it))[7];
+    assert!(pings < 3300, "{pings} pings, of which 3,000 are for the live next hop");
+    assert_eq!(tenants_that_avoid_the_first_next_hop(&egress, &tenants).len(), 3000);
+    (0..2).for_each(|_| _ = run_for_a_second(&mut egress, false));
+    assert_eq!(tenants_that_avoid_the_first_next_hop(&egress, &tenants).len(), 0);
+}
+
+#[test]
+fn all_tenants_keep_a_live_next_hop_when_their_two_are_restarted_in_turn() {
+    let tenants = config(&tenants_with_checked_routes(300));
+    for away_ms in [1200, 5000] {
+        let (mut egress, mut membership, back_at) =
+            (Egress::new(&tenants, 1400), membership(), 2000 + away_ms);
+        for ms in 0..back_at + 3500 {
+            let away =
+                [(2000..back_at).contains(&ms).then(|| hop(2)), (ms >= back_at + 2000).then(|| hop(1))];
+            take_turn(&mut egress, &mut membership, at(ms * 1000), |via, _| !away.contains(&Some(via)));
+        }
+        assert_eq!(tenants_that_avoid_the_first_next_hop(&egress, &tenants).len(), 300, "{away_ms}");
     }
 }
 
