@@ -348,7 +348,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [backlog-to-dead-hop](bugs/backlog-to-dead-hop.md): after a short cut, packets go to a next hop that is known to be dead
 - [billed-unsent](bugs/billed-unsent.md): packets that never left were billed
 - [bundle-downgrade](bugs/bundle-downgrade.md) (**open**): a next hop that goes back to bundles of version 1 loses a second of packets
-- [checked-tenants](bugs/checked-tenants.md) (**open**): a change of the tenants goes over every checked router
+- [checked-tenants](bugs/checked-tenants.md): a change of the tenants went over every checked router
 - [dead-hop](bugs/dead-hop.md): flows leave a dead next hop after more than 1.5 s
 - [dear-backend-stream](bugs/dear-backend-stream.md): a backend's stray datagram cost a digest for every VIP of the tier
 - [egress-drops](bugs/egress-drops.md): a worker drops the tier's own bursts on a link that has room for them
@@ -375,6 +375,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [release-before-sent](bugs/release-before-sent.md): a source releases while its last packets are still on its own host
 - [shared-check](bugs/shared-check.md): one tenant's router decides a next hop's health for all
 - [shared-socket-arp](bugs/shared-socket-arp.md): paths that share a socket do not wait for ARP
+- [slow-return](bugs/slow-return.md): tenants came back to a restarted next hop at 20 a second
 - [slow-to-drop](bugs/slow-to-drop.md) (**open**): a link that has just become full queues for a second before it drops
 - [spoilt-health-check](bugs/spoilt-health-check.md): one route spoils the health check of another
 - [squatted-ports](bugs/squatted-ports.md): any user of an instance's host can make it drop accepted packets
