@@ -14,7 +14,7 @@ remedy = "`ferry fill` it."
 ## How it showed
 An independent test at 1f2b04bf sent SIGTERM to every instance, each of two workers, started a further one, and restarted each as it exited. In five runs of five an instance was said to have failed, and the tier was not back at its size 15 s later.
 
-That scene did not repeat on an idle tier, in four runs of real processes and six in the simulator. Another did, in its one run on real processes: a spare got SIGTERM while the coordinators were frozen.
+That scene did not repeat on an idle tier, in four runs of real processes and six in the simulator. Nor did it in six rounds at up to 4,000 packets a second, with two workers in each instance. Another did, in its one run on real processes: a spare got SIGTERM while the coordinators were frozen.
 It exited with 0, and once it was restarted `ferry status` said that it had failed, and would be avoided for 30 s.
 
 ## Cause
