@@ -62,7 +62,7 @@ The lookups now take 25 ns a packet in the mixed runs, of which 15 wait for the 
 ## The rings' first pages
 
 A ring begins again at its first word only if it is empty. When large packets began to flow, or workers fell a tick behind, 8,000 rings reached new pages together, at about 8 µs a fault. That took 12 cores, and so kept the workers behind.
-Each ring now gets its first 32 KiB as it is offered, which is 400 MB in a tier of 200 switches and 64 instances.
+Each ring now gets its first 32 KiB as it is offered, which is 400 MB in a tier of 200 switches and 64 instances. That removes its first seven faults. It has not been shown to prevent the collapse.
 A ring that stays behind still walks through all its pages once. To wrap early it would need a marker that the readers of 2c715550 do not know, and it would have less room until the worker had passed that.
 
 ## Every run
@@ -75,6 +75,13 @@ A ring that stays behind still walks through all its pages once. To wrap early i
 | | mixed, 12 Mpps | fail: 30,805 shed, and a pause of 70 ms | 703 | the same turn |
 | the second variants | small | pass, pass | 234, 245 | 3 |
 | | mixed, 11 Mpps | pass, pass | 597, 649 | the same turn |
+| all that was kept, with other changes of that day | small, while simulators took 11 cores | collapsed, and was ended | | 48 |
+| | small | pass, with a longest delay of 112 ms | 267 | 52 |
+| | mixed, 16 Mpps | collapsed, and was ended | 824 | the same turn |
+| | mixed, 12.5 Mpps | collapsed, and was ended | 1,058 | 32 |
+
+So the last build never ran on a quiet host, and the second socket's gain as a whole is not measured. Steering costs the sender 3 ns a packet over loopback.
+On four cores of a crowded machine that build passed `rescue-small` in 9 runs of 11. One failure shed 135 packets [after the relief](../bugs/shed-after-relief.md). In the other a packet took 868 ms, and that was not traced. 2421a3bb passed 3 of 3 beside it.
 
 ## Wrong guesses
 
