@@ -9,6 +9,11 @@ So each had 12 million flows, and 400,000 new ones a second. The cut runs last 1
 | 622be39f, under a profiler | cut | 16 | **invalid:** it carried 7.5, and shed from 43 ms on | 1,592 + 1,531 + 895 | 0 | 10,180 | 7.9, 13.0 | 0.4 |
 | c3d42c79, with a wake-up after every sync, under a profiler | cut | 12 | fail: the first scale was not over when the second began | 1,260 + 601 + 487 | 1.6 | 61 | 4.6, 6.3 | 0.4 |
 | the same, with no profiler | cut | 10 | pass | 1,260 + 606 + 429 | 7.0 | 45 | 2.3, 1.9 | 0.7 |
+| 3feb1075 | whole | 12 | **invalid:** it carried 4.8 | 2,394 + 2,552 + 1,287 | 0 | 21,469 | 17.9, 13.1 | 71, with fill and sweep |
+| the same | whole | 10 | **invalid:** it carried 5.7, and shed from 0.55 s on | 2,298 + 2,030 + 926 | 0 | 13,899 | 15.6, 13.6 | 15.7, and 51 with fill and sweep |
+
+**No whole run has passed, at any rate.** Both fell behind while the hypervisor was taking much time, and never caught up. In the second the leader often did not answer. Whether the stolen time alone began that was not traced.
+A third, at 10 Mpps, was stopped after a minute and has no result. All of these builds are from before rings got their first pages beforehand, and before the edge took bundles in runs again.
 
 ## What stands in the way
 
