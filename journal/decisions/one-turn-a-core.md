@@ -53,6 +53,10 @@ The hypervisor was not the cause on this host. With up to 2 s stolen, it stopped
 | Workers wait until the last switch has ended | in turn | 86 and 52 ms against 79 and 58, and slower scales | no: 168d0d5c |
 | Idle cores sleep, and do not poll | in turn | none: 1,102 and 1,098 ns a packet against 1,103 and 1,080, and as much stolen | no: 168d0d5c |
 | A spare worker reads its leases' answers only twice a tick | within six runs | between 1.7 ms worse and 3.0 better | no: 632a1b80 |
+| A source queues for a core after each part of its copy | within eleven runs | 1.4 to 9.5 ms **worse**. Probably a message is waiting each time, and three turns in a row may leave the packets for a message. | no: e8497d8a |
+| A destination reads at once when it gains slots | within ten runs | none: from 1.7 ms better to 5.4 worse | no: e8497d8a |
+| A destination goes first while packets are forwarded to it | within ten runs | none: from 1.7 ms better to 1.8 worse | no: e8497d8a |
+| A turn counts as stuck after 2.5 ms, and not 4 | within ten runs | none: 1.3 ms either way | no: e8497d8a |
 | A longer time slice for the idle threads | in turn | none shown | no |
 
 ## The tick
@@ -97,6 +101,21 @@ A wait that the longest tick would have spent asleep is no sign of a shortage to
 | | 16 Mpps | 0.6 | 1,550 | 27 |
 | | UDP at 5 Mpps, twice, and fixed at 8 ms | 0.4, 0.1, 0.7 | 4,672, 4,488, 3,666 | 41, 29, 37 |
 | | UDP at 9 Mpps, and fixed at 8 ms | 0.5, 0.2 | 2,653, 2,372 | 45, 43 |
+| e8497d8a, with the last four trials switched in turn | the tick as it ships | 3.4, 4.1, 2.8, 0.7, 0.2, 0.5, 0.4 | 1,121, 1,124, 1,116, 1,120, 1,050, 1,047, 1,132 | 54, 93, 67, 44, 50, 42, 47 |
+| | 16 Mpps | 2.2, 0.5 | 1,620, 1,579 | 41, 34 |
+| | UDP at 5 Mpps, at 9, and at 9 without the trials | 0.3, 0.3, 0.6 | 4,678, 2,787, 2,915 | 34, 43, 40 |
 | 168d0d5c on a shared host | 8 ms, and then idle cores sleep | 16.5, 1.2 | 1,107, 961 | 185, 68 |
 
 Many of these runs failed because the second scale came before the first had settled, which the full evening leaves time for.
+
+## With the NAT log
+
+`harborline-real`, cut to 14 s at 12.5 Mpps, ran three times with the tick as it ships and three times fixed at 8 ms, in turn, at 681f2edc. **All six collapsed,** with 1.4 to 15 s stolen, and packets 7 to 10 s late.
+The chosen tick was 8 ms for all but the first moments, so a short tick does not keep up the collapse. It may hasten it: before the first scale the longest delays were 4,311, 1,006 and 698 ms, against 446, 1,056 and 72.
+
+## What stands in the way
+
+- **A full host.** With a stale profile, a scale on family 25 leaves no core idle, and 3 s of stolen time then give over 50 ms.
+- **20 ms with a third of the cores idle is missed.** The best runs at 16 Mpps, which leaves a quarter idle, had 25 and 27 ms.
+- **A host that has fallen behind is left to the kernel again.** Threads that are behind never sleep, so no core is free, and the others wake by themselves. In the collapsed runs 35,000 of the workers' turns lost their cores, for up to 180 ms. Such threads should queue again after each turn, which was not tried.
+- A few turns in a run take 10 to 15 ms in page faults, or lose their cores to threads that carry no packets.
