@@ -56,10 +56,11 @@ At 2421a3bb the scenario was cut to 12 s, with the switch and the instance kille
 | While a node is silent, a worker reviews its whole watermark at each renewal. A host that is 50 ms behind does the same. | about 0.2 cores | A large tier's renewals share one review a turn. |
 | It also counts the voters that it has not heard, by a search for each. | 0.1 cores | It goes over the two sorted lists once. |
 | It looks through its slots for redirects. | 0.1 cores | none |
-| The switches look through their stores for each successor. | 3 cores for 0.06 s | None at this size. [A very busy switch](../bugs/death-stalls-switches.md) now puts most of that off. |
+| The switches look through their stores for each successor. | 3 cores for 0.06 s | A switch of a large tier looks only at what came since the successor began, and [drops the rest once](../bugs/death-stalls-switches.md), if there are over 128 packets. |
 | The scale goes on. | 2.5 cores | [It slows down as the host fills.](rounds-by-host.md#on-one-host) |
 
-**These changes have not been timed.** The one run that had them lost 155 s to the hypervisor, and failed with 129 ms. Not to write the table when a switch has only rejoined would remove the first burst, and was not built.
+**None of these changes has been timed by itself.** The first run that had most of them lost 155 s to the hypervisor, and failed with 129 ms. At b31d1ca8, with many other changes and a quiet host, the whole scenario passed one run of three.
+The other two held packets up for 53 ms just as the successors were named. The stores were then still looked through for each successor unless they had over 4,096 packets, and no run has had the limit of 128. Not to write the table when a switch has only rejoined would remove the first burst, and was not built.
 
 ## Tests
 `a_late_switch_is_told_only_of_the_moves_that_it_has_missed` in `crates/sim/tests/races/moves/rounds.rs` fails with the old rule.

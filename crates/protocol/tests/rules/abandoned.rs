@@ -3,7 +3,7 @@
 use ferry_protocol::{Machine, Switch};
 use ferry_wire::datagram::{Admit, FIRST_NUMBER, Header, Label, Load, Origin, Redirect};
 use ferry_wire::log::Record;
-use ferry_wire::{Epoch, NodeId, Time, edge};
+use ferry_wire::{Epoch, NodeId, SwitchId, Time, edge};
 
 use crate::tier::*;
 
@@ -37,6 +37,17 @@ fn the_first_successor_gets_none_of_those_if_the_second_does_not_say_when_it_beg
     let [told, untold] =
         [Word::Timely, Word::Undated].map(|word| fail_over(Some(80_000), word).last_number_for_b);
     assert!((2..500).contains(&told) && untold == told, "{told} and {untold}");
+}
+
+/// A look through the store for the first successor would drop a quarter of it at once.
+#[test]
+fn a_large_tiers_switch_looks_through_even_a_short_store_only_once() {
+    for window in [None, Some(2000)] {
+        let [small, large] = [3, 200].map(|switches| fail_over_in((switches, 1), window, Word::Timely));
+        assert!(small.dropped[1] > 400 && large.dropped[1] < 100, "{:?}", [small.dropped, large.dropped]);
+        // A successor is owed the whole of a bundle that was still open as it began.
+        assert!(large.dropped.last().is_some_and(|all| (1970..=1990).contains(all)), "{:?}", large.dropped);
+    }
 }
 
 // Known issue: journal/bugs/death-stalls-switches.md
@@ -75,12 +86,19 @@ impl Failover {
 
 /// A grants this window, and is then silent for two seconds. B and C then say in turn that they have begun to serve its slots,
 /// 10 ms before.
-fn fail_over(mut window: Option<u32>, word: Word) -> Failover {
+fn fail_over(window: Option<u32>, word: Word) -> Failover {
+    fail_over_in((3, PACKETS_PER_MS), window, word)
+}
+
+fn fail_over_in((switches, packets_per_ms): (u16, u64), mut window: Option<u32>, word: Word) -> Failover {
     let (mut tier, mut switch) = (Tier::new(""), Switch::new(SWITCHES[0], applicant(0), 1));
+    tier.log(Record::VotersProposed { switches: (0..switches).map(SwitchId).collect() });
+    tier.log(Record::VotersAdopted);
     tier.order(&mut switch, tier.table());
-    for _ in 0..2000 {
+    for millisecond in 0..2000 {
         tier.now = tier.now + ms(1);
-        for port in 0..PACKETS_PER_MS {
+        for packet in 0..packets_per_ms {
+            let port = (millisecond * packets_per_ms + packet) % PACKETS_PER_MS;
             let mut datagram = Vec::new();
             edge::write_vxlan(&mut datagram, 1, [2; 6], &packet_from(1000 + port as u16));
             switch.handle_edge(tier.now, tier.now, address(4789), &datagram);
@@ -132,7 +150,7 @@ fn fail_over(mut window: Option<u32>, word: Word) -> Failover {
     }
     assert_eq!(
         counter(&switch, "packets_total") + counter(&switch, "waiting_packets"),
-        2000 * PACKETS_PER_MS
+        2000 * packets_per_ms
     );
     failover
 }

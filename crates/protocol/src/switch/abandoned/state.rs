@@ -6,9 +6,16 @@ use foldhash::{HashMap, HashSet};
 use crate::link::sender::Link;
 use crate::overload::admission::Admission;
 use crate::overload::queue::Waiting;
+use crate::timing::Timing;
 
 /// A turn drops so many.
 pub(super) const PACKETS_PER_TURN: usize = 4096;
+
+/// So many of a dead owner's old packets are looked through as each successor speaks. A large tier has dozens of successors, and
+/// hundreds of switches may do that on one host at the same moment.
+fn most_looked_through(timing: &Timing) -> usize {
+    if timing.is_large { 128 } else { PACKETS_PER_TURN }
+}
 
 /// Which of one link's packets are abandoned.
 #[derive(Default)]
@@ -28,9 +35,15 @@ impl Abandoned {
 
     /// Returns from when on the queue must be looked through now, if all that is owed to anyone arrived `since` then.
     /// Any slot may have packets in the part that is put off, and is `lost` until that ends.
-    pub fn put_off(&self, queue: &Admission, since: Time, lost: &mut HashMap<SlotId, Time>) -> Time {
+    pub fn put_off(
+        &self,
+        queue: &Admission,
+        since: Time,
+        timing: &Timing,
+        lost: &mut HashMap<SlotId, Time>,
+    ) -> Time {
         let (packets, last_at) = queue.older_than(since);
-        if packets <= PACKETS_PER_TURN {
+        if packets <= most_looked_through(timing) {
             return Time::ZERO;
         }
         lost.extend(self.untold.iter().map(|&slot| (slot, last_at)));
@@ -38,9 +51,15 @@ impl Abandoned {
     }
 
     /// The same for the link's numbered packets. Returns how many of its bundles need no look now.
-    pub fn put_off_numbered(&self, link: &Link, since: Time, lost: &mut HashMap<SlotId, Time>) -> usize {
+    pub fn put_off_numbered(
+        &self,
+        link: &Link,
+        since: Time,
+        timing: &Timing,
+        lost: &mut HashMap<SlotId, Time>,
+    ) -> usize {
         let older = link.older_than(since);
-        if older.packets <= PACKETS_PER_TURN {
+        if older.packets <= most_looked_through(timing) {
             return 0;
         }
         for &slot in &self.untold {
