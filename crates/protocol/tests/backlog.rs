@@ -40,6 +40,10 @@ impl Bench {
 
     /// The table lists so many switches, and so many workers of one instance. The last of those has the slots.
     fn among(config: &str, switches: u16, workers: u16) -> Self {
+        Self::with_workers_at("127.0.0.1:1", config, switches, workers)
+    }
+
+    fn with_workers_at(instance: &str, config: &str, switches: u16, workers: u16) -> Self {
         let mut file: ConfigFile = toml::from_str(config).unwrap();
         // A test may have smaller buffers than a file may, so as to fill them quickly.
         let limits = std::mem::take(&mut file.limits);
@@ -49,7 +53,8 @@ impl Bench {
         let mut cluster = ClusterState::new(0, Config { limits, ..file.resolve([1, 2]).unwrap() });
         let (switches, workers) = ((0..switches).map(SwitchId), (0..workers).map(WorkerId));
         for node in switches.clone().map(NodeId::Switch).chain(workers.map(NodeId::Worker)) {
-            cluster.apply(&Record::Joined { node, applicant }, 0);
+            let address = if matches!(node, NodeId::Worker(_)) { instance.parse().unwrap() } else { address };
+            cluster.apply(&Record::Joined { node, applicant: Applicant { address, ..applicant } }, 0);
         }
         cluster.apply(&Record::VotersProposed { switches: switches.collect() }, 0);
         cluster.apply(&Record::VotersAdopted, 0);
@@ -515,15 +520,20 @@ struct FullHost {
     is_short: bool,
     /// How many packets of a second host come in each millisecond, and how many of those have been shed.
     light: (usize, usize),
-    unread: Vec<(Peer, Vec<u8>)>,
+    /// The bundles that have not been acknowledged, with the times at which they were sent.
+    unread: Vec<(Time, Peer, Vec<u8>)>,
+    round_trip: Duration,
     demand: Demand,
 }
 
 impl FullHost {
     fn new(is_short: bool, light: usize) -> Self {
-        let bench = Bench::among("", 20, 1);
-        let mut host =
-            Self { bench, is_short, light: (light, 0), unread: Vec::new(), demand: Demand::default() };
+        Self::on(Bench::among("", 20, 1), is_short, light)
+    }
+
+    fn on(bench: Bench, is_short: bool, light: usize) -> Self {
+        let (unread, round_trip, demand) = Default::default();
+        let mut host = Self { bench, is_short, light: (light, 0), unread, round_trip, demand };
         host.run(100, 25 - light, Some(Load::Light));
         host
     }
@@ -538,7 +548,8 @@ impl FullHost {
         for _ in 0..span_ms {
             bench.now = bench.now + MS;
             if let Some(load) = load {
-                for (worker, packet) in self.unread.drain(..) {
+                let answered = self.unread.partition_point(|it| it.0 + self.round_trip <= bench.now);
+                for (_, worker, packet) in self.unread.drain(..answered) {
                     let ack =
                         acknowledge(&packet, Some(Admit { window: 30, load }), Duration::ZERO, u128::MAX).1;
                     bench.switch.handle_datagram(bench.now, worker, &ack);
@@ -551,7 +562,7 @@ impl FullHost {
             for ((worker, _), datagram) in bench.out.datagrams.iter() {
                 if let Ok((Header::Bundle { demand, .. }, _)) = Header::read(datagram) {
                     self.demand = demand;
-                    self.unread.push((worker, datagram.to_vec()));
+                    self.unread.push((bench.now, worker, datagram.to_vec()));
                 }
             }
             bench.out.datagrams.clear();
@@ -598,6 +609,22 @@ fn it_sheds_a_queue_that_keeps_growing_whatever_the_worker_says_and_stops_with_t
     host.run(400, 29, Some(Load::Behind));
     assert_eq!(host.run(300, 29, Some(Load::Behind)), [0, 0]);
     assert_eq!(host.run(1, 500, Some(Load::Behind))[0], 0, "a burst has no room yet");
+}
+
+/// The host of a switch loses much of its time, so that its acknowledgements come ever later for a while.
+#[test]
+fn it_sheds_nothing_for_a_slow_path_to_another_host_whose_worker_has_time_to_spare() {
+    let shed = |instance, load| {
+        let mut host = FullHost::on(Bench::with_workers_at(instance, "", 20, 1), true, 0);
+        let steps = (1..=20).chain([0; 100]).map(|step| {
+            host.round_trip = 10 * step * MS;
+            host.run(20, 22, Some(load))
+        });
+        steps.fold([0, 0], |[all, _], [shed, waiting]| [all + shed, waiting])
+    };
+    assert_eq!(shed("192.0.2.2:1", Load::Light), [0, 0]);
+    assert!(shed("192.0.2.2:1", Load::Behind)[0] > 0, "its worker is behind");
+    assert!(shed("127.0.0.1:1", Load::Light)[0] > 0, "its worker may be waiting for the switch's core");
 }
 
 #[test]

@@ -4,6 +4,7 @@
 //! no time for that falls ever further behind, and on a shared host it takes the time that its workers need to catch up.
 //! So such a switch [sheds early](super::admission::early).
 
+use std::net::IpAddr;
 use std::time::Duration;
 
 use ferry_wire::Time;
@@ -21,6 +22,8 @@ const HEAVY_FROM_PER_S: f32 = 400_000.0;
 
 #[derive(Default)]
 pub struct Shortage {
+    /// The switch's own address.
+    host: Option<IpAddr>,
     /// Both are as of the last interval.
     has_heavy_traffic: bool,
     lacks_time: bool,
@@ -53,6 +56,15 @@ impl Allowance {
 }
 
 impl Shortage {
+    pub fn on(host: IpAddr) -> Self {
+        Self { host: Some(host), ..Self::default() }
+    }
+
+    /// Whether a worker with this address may be kept from its core by this switch.
+    pub fn may_starve(&self, worker: IpAddr) -> bool {
+        self.host == Some(worker) || worker.is_loopback()
+    }
+
     /// A turn is over. The switch has read so many `packets` in all, and wants its next turn by `wake_at`.
     pub fn note_turn(&mut self, work: Work, packets: u64, wake_at: Time, timing: &Timing) {
         let (ended, due) = self.last_turn.replace((work.ended, wake_at)).unwrap_or((work.began, work.began));

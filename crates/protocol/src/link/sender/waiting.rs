@@ -82,7 +82,8 @@ impl Link {
     /// Returns whether it now [sheds early](early).
     pub fn review(&mut self, now: Time, shortage: &Shortage) -> bool {
         let times = [self.oldest_accepted(), self.mixed_until];
-        self.admission.review(now, shortage, self.queued_packets, times)
+        let shares_host = self.has_ring() || self.address.is_some_and(|it| shortage.may_starve(it.ip()));
+        self.admission.review(now, (shortage, shares_host), self.queued_packets, times)
             && self.side.is_none()
             && self.address.is_some()
     }

@@ -126,11 +126,11 @@ impl Admission {
     }
 
     /// Begins to shed early if it should, and returns whether the link does. Its `oldest` packet, numbered or not, arrived then,
-    /// and it last `took_over` another link's then.
+    /// and it last `took_over` another link's then. Its worker `shares_host` with the switch, or is on another.
     pub fn review(
         &mut self,
         now: Time,
-        shortage: &Shortage,
+        (shortage, shares_host): (&Shortage, bool),
         outstanding: u32,
         [oldest, took_over]: [Time; 2],
     ) -> bool {
@@ -140,6 +140,9 @@ impl Admission {
         }
         let is_heard = now < self.heard_at + LONGEST_SILENCE;
         let is_starved = is_heard && self.is_behind() && shortage.is_short();
+        // A worker that waits for this switch's core may run out of packets whenever it runs. If one on another host has
+        // time to spare, old packets show only a slow path or a slow switch, and the window is stretched for those.
+        let may_be_full = shares_host || self.is_behind();
         let silence = if is_starved { Duration::ZERO } else { now - self.heard_at.max(oldest) };
         let Backlog { lanes, early, .. } = &mut **self.backlog.get_or_insert_default();
         let mut allowed = early.stalls.left(now).max(shortage.allowance(now));
@@ -150,7 +153,7 @@ impl Admission {
         early.stalls = Allowance::new(now, allowed.min(grace_for(age) + STALL));
         // The deadlines may never pass by themselves, since they take each long wait for a core for a stall.
         let is_overloaded = lanes.shed_at().is_some_and(|at| at >= early.until && now < at + SHED_WITHIN)
-            || is_full && age > BUDGET + LONGEST_DEADLINE + allowed;
+            || may_be_full && is_full && age > BUDGET + LONGEST_DEADLINE + allowed;
         if !early.is_on(now) && is_overloaded && is_heard && silence < STALL && shortage.is_short() {
             early.arrivals = Some(Arrivals::new(now).into());
             (early.began_at, early.until, early.offered, early.shed) = (now, now + LASTS, 0, 0);
