@@ -450,6 +450,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [slow-backlog](bugs/slow-backlog.md) (**open**): a backlog of over 4.8 s takes longer than 400 ms to leave
 - [slow-link-unsaid](bugs/slow-link-unsaid.md): the status named no problem while an instance's packets took seconds
 - [slow-search](bugs/slow-search.md) (**open**): after one loss, a switch is slow to find that a path is narrow, and packets wait for seconds
+- [slow-switch-sheds](bugs/slow-switch-sheds.md): a slow switch shed packets though its worker was not overloaded
 - [stale-overload](bugs/stale-overload.md): packets were shed on the word that a worker wrote before it froze
 - [stale-pace](bugs/stale-pace.md): one slow round trip went on pacing a link, so that backlogs took seconds
 - [stale-stretch](bugs/stale-stretch.md): a window stayed stretched after its path was short again
