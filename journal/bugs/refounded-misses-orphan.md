@@ -1,6 +1,6 @@
 +++
 status = "open"
-severity = "low"
+severity = "medium"
 breaks = ["B6"]
 harm = "wrong answer"
 summary = "After a tier is founded anew over a lost one, a UDP client whose server still sends may get another port with no error."

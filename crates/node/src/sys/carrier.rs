@@ -110,12 +110,38 @@ mod tests {
 
     use super::*;
 
+    fn ip(lines: &str) {
+        assert!(Command::new("sh").args(["-ec", lines]).status().unwrap().success());
+    }
+
+    /// Runs the calling test again in a network namespace of its own, unless this is that run.
+    fn has_run_in_a_namespace() -> bool {
+        let is_outside = env::var_os("FERRY_TEST_IS_IN_ITS_NAMESPACE").is_none();
+        if is_outside {
+            let (program, name) = (env::current_exe().unwrap(), thread::current().name().unwrap().to_owned());
+            ip(&format!("FERRY_TEST_IS_IN_ITS_NAMESPACE=1 unshare -rn {program:?} --exact {name}"));
+        }
+        is_outside
+    }
+
+    // Known issue: journal/bugs/unwatched-edge.md
+    #[test]
+    #[should_panic(expected = "the only link is not watched")]
+    fn it_watches_the_only_link_of_a_container_whose_edge_has_a_wildcard_address() {
+        // The run inside has to fail in the same way, or this one would fail with another message.
+        assert!(!has_run_in_a_namespace(), "the only link is not watched");
+        ip("ip link add own type veth peer name router; ip address add 192.0.2.1/24 dev own
+            for it in own router; do ip link set $it up; done");
+        let mut watch = CarrierWatch::open(vec![[0, 0, 0, 0].into()]).unwrap();
+        ip("ip link set router down");
+        watch.wait().unwrap();
+        assert!(watch.is_any_down(), "the only link is not watched");
+    }
+
     #[test]
     fn it_sees_each_loss_of_the_carrier_at_its_address_and_none_at_a_containers_device() {
-        let ip = |lines: &str| assert!(Command::new("sh").args(["-ec", lines]).status().unwrap().success());
-        if env::var_os("FERRY_TEST_IS_IN_ITS_NAMESPACE").is_none() {
-            let (program, name) = (env::current_exe().unwrap(), thread::current().name().unwrap().to_owned());
-            return ip(&format!("FERRY_TEST_IS_IN_ITS_NAMESPACE=1 unshare -rn {program:?} --exact {name}"));
+        if has_run_in_a_namespace() {
+            return;
         }
         ip("ip link add own type veth peer name router; ip address add 192.0.2.1/24 dev own
             ip link add container type veth peer name bridged

@@ -199,6 +199,14 @@ mod tests {
         assert!(ranks.is_sorted());
     }
 
+    // Known issue: journal/bugs/clock-swaps-forms.md
+    #[test]
+    #[should_panic(expected = "have changed places")]
+    fn so_it_does_if_both_have_waited_for_longer_than_the_clock_was_set_back_by() {
+        let ranks = [105, 103].map(|ms| rank(Some(Duration::from_millis(ms)), Duration::from_millis(110)));
+        assert!(ranks.is_sorted(), "they have changed places");
+    }
+
     #[test]
     fn a_run_of_plain_vxlan_that_the_kernel_has_failed_to_steer_is_dropped_and_counted() {
         let any_port = "127.0.0.1:0".parse().unwrap();
