@@ -505,6 +505,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [two-dns-vips](bugs/two-dns-vips.md): Tenants' lookups at a DNS VIP are refused if another VIP shares its backend
 - [udp-after-death](bugs/udp-after-death.md) (**limit**): after a death, a tier with room refuses new UDP
 - [unexplained-mappings](bugs/unexplained-mappings.md) (**open**): two checks saw mappings that they could not account for
+- [unwatched-edge](bugs/unwatched-edge.md) (**open**): a virtual link that has none of the switch's addresses is not watched
 
 ## Sizing and the planner
 
@@ -657,6 +658,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [big-tcp](bugs/big-tcp.md): packets of over 64 KiB were dropped
 - [bird-reload](bugs/bird-reload.md): reloading BIRD withdrew a ready switch's route
 - [clock-set-back](bugs/clock-set-back.md): a wall clock that was set back made the packets in a switch's socket seem younger
+- [clock-swaps-forms](bugs/clock-swaps-forms.md) (**open**): the edge's two sockets are merged by the wall clock
 - [dead-switch](bugs/dead-switch.md) (**open**): the packets that a switch has accepted die with it
 - [equal-sums](bugs/equal-sums.md) (**limit**): a wrong join whose checksum fits passes
 - [fast-open](bugs/fast-open.md): a SYN with much data was cut in two
