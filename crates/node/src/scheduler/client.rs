@@ -31,6 +31,7 @@ pub struct Client {
     joined: Option<Joined>,
     check_at: Time,
     missed_calls: u8,
+    pub stage: u64,
 }
 
 struct Joined {
@@ -53,6 +54,7 @@ impl Client {
             joined: joined.ok(),
             check_at: sys::now() + CHECK_EVERY,
             missed_calls: 0,
+            stage: if std::thread::current().name().is_some_and(|it| it.starts_with("traffic")) { super::URGENT } else { 0 },
         })
     }
 
@@ -77,7 +79,7 @@ impl Client {
         };
         // The scheduler cannot see that a socket has woken a thread, so none may seem to sleep for long.
         let due = due.min(sys::now() + page.tick());
-        page.set_turn(Turn::new(due, sys::current_core()).awaiting_call(true));
+        page.set_turn(Turn::new(due, sys::current_core()).awaiting_call(true).with(self.stage));
         let mut all = [None; MOST_SOURCES + 1];
         all[..N].copy_from_slice(&sources);
         all[N] = Some(bell.as_fd());
@@ -116,7 +118,7 @@ impl Client {
         }
         // The turn of a thread with no traffic keeps no core polling.
         if page.turn().due() < Turn::NONE.due() {
-            page.set_turn(Turn::new(now + LONGEST_TURN, sys::current_core()));
+            page.set_turn(Turn::new(now + LONGEST_TURN, sys::current_core()).with(self.stage | super::page::BUSY));
         }
         page.tick()
     }

@@ -43,6 +43,7 @@ use tracing::info;
 
 pub use self::client::Client;
 use self::page::{Page, Turn};
+pub use self::page::{FIRST, SECOND, URGENT};
 use self::queues::{LATE, Look};
 use self::registry::Registry;
 use crate::cores::{Cores, THIS_THREAD};
@@ -149,6 +150,7 @@ impl Common {
     /// Runs only when its core has nothing else to do, so it shares no lock with any other thread.
     fn poll_when_idle(&self, position: usize, lists: &Receiver<Arc<Members>>) {
         sys::run_only_when_idle();
+        sys::sharpen_timers();
         let (core, mut members) = (self.cores.list()[position], Arc::<Members>::default());
         // The member that has just had this core, and the processor time since which the core has had nothing to do.
         let (mut called, mut idle_from) = (None, None);
@@ -171,6 +173,10 @@ impl Common {
                 Look::Nothing => {
                     idle_from.get_or_insert_with(sys::cpu_time);
                     members.look_at_those_on(core, now);
+                    if crate::knob!("X_SLEEP", 0) > 0 {
+                        let next = members.turns().map(Turn::due).min().unwrap_or(now);
+                        thread::sleep((next - now).clamp(Duration::from_micros(crate::knob!("X_SLEEP", 0)), Duration::from_millis(1)));
+                    }
                     while sys::now() < now + LOOK_EVERY {
                         (0..64).for_each(|_| std::hint::spin_loop());
                     }
@@ -191,7 +197,7 @@ impl Members {
         Self { turns: all.iter().map(|member| member.turn(now).word().into()).collect(), all }
     }
 
-    fn turns(&self) -> impl Iterator<Item = Turn> {
+    fn turns(&self) -> impl Iterator<Item = Turn> + Clone {
         self.turns.iter().map(|word| Turn::from_word(word.load(Relaxed)))
     }
 
@@ -230,7 +236,7 @@ impl Member {
         let said = self.page.turn();
         let counts = now - said.due() < HORIZON && said.due() - now < HORIZON;
         let latest = said.max(Turn::from_word(self.placed.load(Relaxed)));
-        if counts && latest != Turn::NONE { latest.awaiting_call(said.awaits_call()) } else { Turn::NONE }
+        if counts && latest != Turn::NONE { latest.awaiting_call(said.awaits_call()).with(said.stage() | if said.is_busy() || latest != said { page::BUSY } else { 0 }) } else { Turn::NONE }
     }
 
     /// Keeps the other cores off it for a while. To move a thread whose core stands still, one must wait for that core. So the

@@ -24,7 +24,11 @@ const WORDS: usize = 512;
 const WORDS_PER_LINE: usize = 8;
 const CORE_BITS: u32 = 12;
 const AWAITS_CALL: u64 = 1 << CORE_BITS;
-const DUE_SHIFT: u32 = CORE_BITS + 1;
+const DUE_SHIFT: u32 = CORE_BITS + 4;
+pub const FIRST: u64 = 1 << (CORE_BITS + 1);
+pub const SECOND: u64 = 2 << (CORE_BITS + 1);
+pub const URGENT: u64 = 3 << (CORE_BITS + 1);
+pub const BUSY: u64 = 4 << (CORE_BITS + 1);
 
 /// When a thread wants a core, and which it is on. Turns are ordered by their time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,6 +46,18 @@ impl Turn {
     /// The same turn, of a thread that sleeps until it is called, or else has a timer of its own.
     pub fn awaiting_call(self, awaits: bool) -> Self {
         Self(self.0 & !AWAITS_CALL | if awaits { AWAITS_CALL } else { 0 })
+    }
+
+    pub fn with(self, bits: u64) -> Self {
+        Self(self.0 & !(URGENT | BUSY) | bits)
+    }
+
+    pub fn stage(self) -> u64 {
+        self.0 & URGENT
+    }
+
+    pub fn is_busy(self) -> bool {
+        self.0 & BUSY != 0
     }
 
     pub fn awaits_call(self) -> bool {

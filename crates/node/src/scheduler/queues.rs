@@ -22,10 +22,19 @@ pub enum Look {
 }
 
 /// What an idle core should do. It takes the thread that has waited longest, and prefers its own by [`LATE`].
-pub fn next_for(turns: impl Iterator<Item = Turn>, core: usize, now: Time) -> Look {
+pub fn next_for(turns: impl Iterator<Item = Turn> + Clone, core: usize, now: Time) -> Look {
     let (mut oldest, mut is_taken) = ((Turn::NONE, 0), false);
     let mut oldest_own = oldest;
+    let gate = Duration::from_micros(crate::knob!("X_GATE", 0));
+    let is_urgent = crate::knob!("X_URGENT", 0) > 0;
+    let is_gated = !gate.is_zero() && turns.clone().any(|it| it.stage() == super::FIRST && it.is_busy() && it.due() + gate > now + Duration::from_millis(if it.awaits_call() { 0 } else { 4 }));
     for (index, turn) in turns.enumerate() {
+        if is_gated && turn.stage() == super::SECOND && turn.awaits_call() && turn.due() <= now && now < turn.due() + 4 * gate {
+            continue;
+        }
+        if is_urgent && turn.stage() == super::URGENT && turn.awaits_call() && turn.due() + if turn.core() == core { Duration::ZERO } else { LATE / 4 } <= now {
+            return Look::Overdue(index, turn);
+        }
         if turn.core() != core {
             oldest = oldest.min((turn, index));
         } else if turn.awaits_call() {

@@ -33,7 +33,7 @@ impl Tick {
     }
 
     pub fn length(&self) -> Duration {
-        self.length
+        match crate::knob!("X_TICK", 0) { 0 => self.length, us if self.length > Duration::ZERO || self.window.is_some() => Duration::from_micros(us), _ => Duration::ZERO }
     }
 
     /// `idle` is for how long an average core has been idle in all. It is not known while no thread has traffic.
