@@ -56,9 +56,9 @@ impl Client {
         })
     }
 
-    /// Has the thread's turns pass those of others. That is for one which needs most of a core, and so cannot make up for a wait.
-    pub fn go_first(&mut self) {
-        self.goes_first = true;
+    /// Whether the thread's turns pass those of others. That is for one which cannot make up for a wait, or whose packets have had theirs.
+    pub fn go_first(&mut self, goes_first: bool) {
+        self.goes_first = goes_first;
     }
 
     /// The thread is about to sleep on a timer of its own, and wants a core by `due`. That is never, if it has no traffic.

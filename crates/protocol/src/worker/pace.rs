@@ -21,6 +21,12 @@ pub struct Gains {
     forwards_until: Time,
 }
 
+impl Gains {
+    pub fn are_forwarded(&self, now: Time) -> bool {
+        now < self.forwards_until
+    }
+}
+
 impl State {
     /// Whether nothing that a packet waits for depends on its timers.
     fn is_at_rest(&self, now: Time) -> bool {
@@ -37,7 +43,7 @@ impl State {
 impl Worker {
     pub(super) fn next_read(&self, now: Time) -> Option<Time> {
         // A source forwards in its own turn, which is about when the destination has just had its own.
-        let tick = self.moderation.workers_next_tick(now, now < self.gains.forwards_until)?;
+        let tick = self.moderation.workers_next_tick(now, self.gains.are_forwarded(now))?;
         let state = self.state.as_ref().filter(|it| !it.source.is_holding() && !it.overload.is_pressed())?;
         Some(tick.min(state.rings.wake_at(now)))
     }
