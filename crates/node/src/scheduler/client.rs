@@ -73,6 +73,7 @@ impl Client {
         due: Time,
     ) -> [bool; N] {
         const { assert!(N <= MOST_SOURCES) };
+        super::trace::DUE.set(due);
         // A host with no tick has cores to spare, and there a timer is prompter.
         let calls = |it: &&Joined| !it.page.tick().is_zero() && self.missed_calls < MOST_MISSED_CALLS;
         let Some(Joined { page, bell, .. }) = self.joined.as_ref().filter(calls) else {
@@ -125,7 +126,10 @@ impl Client {
         }
         // The turn of a thread with no traffic keeps no core polling.
         if page.turn().due() < Turn::NONE.due() {
-            page.set_turn(Turn::new(now + LONGEST_TURN, sys::current_core()).under_way(), now);
+            let now_ = now;
+            #[allow(non_snake_case)]
+            let longest = if ferry_protocol::ab!("AB_SHORT", 0, now_) && page.tick() <= LONGEST_TURN { LONGEST_TURN * 5 / 8 } else { LONGEST_TURN };
+            page.set_turn(Turn::new(now + longest, sys::current_core()).under_way(), now);
         }
         page.tick()
     }
