@@ -83,7 +83,7 @@ impl OpenFile {
     fn reserve(&self) {
         let [from, to] =
             [self.written, self.tail.len()].map(|it| (self.tail_at + it as u64) / RESERVED_BYTES);
-        if from < to {
+        if from < to && !super::x(self.troubles.worker, 'f') {
             let (start, bytes) = ((to * RESERVED_BYTES).cast_signed(), RESERVED_BYTES.cast_signed());
             fallocate(&self.file, FallocateFlags::FALLOC_FL_KEEP_SIZE, start, bytes).ok();
         }

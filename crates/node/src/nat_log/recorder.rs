@@ -77,6 +77,7 @@ pub struct Recorder {
     pub has_more_to_read: bool,
     /// When the worker's next turn is due, if it keeps to its host's tick.
     pub next_tick: Option<Time>,
+ x: [bool;3],
     /// The time of the oldest entry that needs a sync soon, and for which none has been asked.
     pressing_since: Option<Time>,
     /// Its thread, if that must be told of new entries.
@@ -122,6 +123,7 @@ impl Recorder {
     }
 
     pub(super) fn new(queue: SyncSender<(Time, Entry)>, troubles: Arc<Troubles>) -> Self {
+        let xs = ['p','w','l'].map(|it| super::x(troubles.worker, it));
         Self {
             queue,
             backlog: LinkedList::new(),
@@ -143,6 +145,7 @@ impl Recorder {
             precedes_packets: false,
             has_more_to_read: false,
             next_tick: None,
+ x: xs,
             pressing_since: None,
             scribe: None,
             farewell: None,
@@ -193,13 +196,13 @@ impl Recorder {
         let Troubles { saved, wanted, worker_looks_at_ns, .. } = &*self.troubles;
         if self
             .pressing_since
-            .take_if(|since| !self.has_more_to_read || now - *since >= LONGEST_PASS)
+            .take_if(|since| self.x[0] || !self.has_more_to_read || now - *since >= LONGEST_PASS)
             .is_some()
         {
             // Flows that have missed one tick do not wait for another.
             let was_prompt = saved.load(Relaxed) >= wanted.load(Relaxed);
             worker_looks_at_ns
-                .store(self.next_tick.filter(|_| was_prompt).map_or(0, Time::as_nanos), Relaxed);
+                .store(self.next_tick.filter(|_| was_prompt && !self.x[1] || self.x[2]).map_or(0, Time::as_nanos), Relaxed);
             wanted.store(self.queued, Relaxed);
         }
         self.scribe.iter().filter(|_| saved.load(Relaxed) < wanted.load(Relaxed)).for_each(Thread::unpark);
