@@ -133,7 +133,13 @@ impl Client {
         page.tick()
     }
 
-    /// The share of the host's time that has lately been idle. None if no scheduler has measured it.
+    /// How much of a wait for a core shows no shortage: with the longest tick, the thread would have slept for that long.
+    pub fn slack(&self) -> Duration {
+        let tick = self.joined.as_ref().map(|it| it.page.tick()).filter(|tick| !tick.is_zero());
+        tick.map_or(Duration::ZERO, |tick| super::tick::LONGEST - tick)
+    }
+
+    /// The share of the host's time that other work could lately have had. None if no scheduler has measured it.
     pub fn spare(&self) -> Option<f32> {
         self.joined.as_ref().filter(|it| it.lapsed_pin.is_none())?.page.spare()
     }

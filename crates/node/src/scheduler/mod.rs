@@ -45,6 +45,7 @@ pub use self::client::Client;
 use self::page::{LONGEST_TURN, Page, Turn};
 use self::queues::{LATE, Look};
 use self::registry::Registry;
+use self::tick::Usage;
 use crate::cores::{Cores, THIS_THREAD};
 use crate::{BadInput, sys};
 
@@ -94,6 +95,9 @@ struct Idleness {
     polled_ns: AtomicU64,
     /// When it was last free.
     free_at_ns: AtomicU64,
+    /// How many threads it has called in their order, and for how long those had been due.
+    calls: AtomicU64,
+    waits_us: AtomicU64,
 }
 
 /// A packet thread, as the scheduler knows it.
@@ -159,6 +163,17 @@ impl Common {
         Duration::from_nanos(self.idleness.iter().map(|it| it.polled_ns.load(Relaxed)).sum())
     }
 
+    fn usage(&self) -> Usage {
+        let sum = |of: fn(&Idleness) -> &AtomicU64| self.idleness.iter().map(|it| of(it).load(Relaxed)).sum();
+        let (cores, calls, waits_us): (_, u64, u64) =
+            (self.idleness.len() as u32, sum(|it| &it.calls), sum(|it| &it.waits_us));
+        Usage {
+            idle: self.polled() / cores,
+            calls: calls as f64 / f64::from(cores),
+            waits: Duration::from_micros(waits_us) / cores,
+        }
+    }
+
     /// Whether a third of the cores have lately been free to take a thread.
     fn is_queue_moving(&self, now: Time) -> bool {
         let was_free = |it: &&Idleness| now - Time::from_nanos(it.free_at_ns.load(Relaxed)) < LONGEST_TURN;
@@ -180,6 +195,10 @@ impl Common {
                 Look::Overdue(index, turn) => {
                     if members.give(core, index, turn, now) {
                         idle_from = None;
+                        if turn.awaits_call() && !turn.goes_first() {
+                            idleness.calls.fetch_add(1, Relaxed);
+                            idleness.waits_us.fetch_add((now - turn.due()).as_micros() as u64, Relaxed);
+                        }
                     }
                     continue;
                 }

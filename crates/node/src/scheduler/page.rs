@@ -169,7 +169,7 @@ impl Page {
         self.store(Word::Tick, tick.as_nanos() as u64);
     }
 
-    /// The share of the cores' time that has lately been idle, if that is known.
+    /// The share of the cores' time that other work could lately have had, if that is known.
     pub fn spare(&self) -> Option<f32> {
         self.load(Word::Spare).checked_sub(1).map(|ppm| (ppm as f32 / 1e6).min(1.0))
     }

@@ -89,11 +89,7 @@ impl Registry {
             }
             let cores = self.common.cores.list().len() as u32;
             let has_traffic = with_traffic > 0;
-            tick.measure(
-                now,
-                has_traffic.then(|| self.common.polled() / cores),
-                with_traffic as f32 / cores as f32,
-            );
+            tick.measure(now, has_traffic.then(|| self.common.usage()), with_traffic as f32 / cores as f32);
             if has_changed || tick.length() != before {
                 members.all.iter().for_each(|member| member.page.set_tick(tick.length()));
             }
