@@ -75,6 +75,7 @@ impl Client {
         wanted_by: Time,
     ) -> [bool; N] {
         const { assert!(N <= MOST_SOURCES) };
+        super::trace::DUE.set(due);
         // A host with no tick has cores to spare, and there a timer is prompter.
         let calls = |it: &&Joined| !it.page.tick().is_zero() && self.missed_calls < MOST_MISSED_CALLS;
         let Some(Joined { page, bell, .. }) = self.joined.as_ref().filter(calls) else {
@@ -86,7 +87,7 @@ impl Client {
         let [due, wanted_by] = [due, wanted_by].map(|at| at.min(now + page.tick()));
         page.set_wanted_by(wanted_by);
         page.set_turn(
-            Turn::new(due, sys::current_core()).awaiting_call(true).going_first(self.goes_first),
+            Turn::new(due, sys::current_core()).awaiting_call(true).going_first(self.goes_first && ferry_protocol::ab!("AB_FIRST", 1, now)),
             now,
         );
         let mut all = [None; MOST_SOURCES + 1];

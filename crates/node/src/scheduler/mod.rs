@@ -24,6 +24,7 @@ mod page;
 mod queues;
 mod registry;
 mod tick;
+pub mod trace;
 
 use std::fs::File;
 use std::io::{self, Write};

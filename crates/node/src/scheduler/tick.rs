@@ -53,7 +53,7 @@ impl Tick {
     }
 
     pub fn length(&self) -> Duration {
-        self.length
+        match crate::knob!("X_TICK", 0) { 0 => self.length, us if self.length > Duration::ZERO || self.window.is_some() => Duration::from_micros(us), _ => Duration::ZERO }
     }
 
     /// The share of the last window that other work could have had: the idle time, and the turns beyond those of the longest tick.
@@ -87,6 +87,7 @@ impl Tick {
             length if length > SHORTEST => (length / 2, PAID_SHARE * on_turns(length)),
             _ => (Duration::ZERO, AMPLE_IDLE),
         };
+        if crate::knob!("X_TICK", 0) > 0 { self.length = self.length(); return; }
         if is_too_short {
             self.length = (self.length * 2).clamp(SHORTEST, LONGEST);
             if now < std::mem::take(&mut self.tried_until) {
