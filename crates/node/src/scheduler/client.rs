@@ -67,10 +67,12 @@ impl Client {
     }
 
     /// For a thread that has traffic. Sleeps until one of `sources` can be read, and says which, or until a core is free after `due`.
+    /// Of the threads that are due, a core takes the one whose turn is `wanted_by` the earliest time.
     pub fn await_turn<const N: usize>(
         &mut self,
         sources: [Option<BorrowedFd<'_>>; N],
         due: Time,
+        wanted_by: Time,
     ) -> [bool; N] {
         const { assert!(N <= MOST_SOURCES) };
         // A host with no tick has cores to spare, and there a timer is prompter.
@@ -81,7 +83,8 @@ impl Client {
         };
         // The scheduler cannot see that a socket has woken a thread, so none may seem to sleep for long.
         let now = sys::now();
-        let due = due.min(now + page.tick());
+        let [due, wanted_by] = [due, wanted_by].map(|at| at.min(now + page.tick()));
+        page.set_wanted_by(wanted_by);
         page.set_turn(
             Turn::new(due, sys::current_core()).awaiting_call(true).going_first(self.goes_first),
             now,

@@ -113,6 +113,8 @@ struct Members {
     all: Vec<Arc<Member>>,
     /// The [`Turn`] of each when it was last looked at. Reading all their pages would take longer than many a turn does.
     turns: Vec<AtomicU64>,
+    /// And by when each [wanted](Page::wanted_by) that turn.
+    wanted_by_ns: Vec<AtomicU64>,
 }
 
 impl Scheduler {
@@ -173,7 +175,8 @@ impl Common {
             members = lists.try_iter().last().unwrap_or(members);
             let now = members.await_free(core, sys::now, thread::yield_now);
             idleness.free_at_ns.store(now.as_nanos(), Relaxed);
-            match queues::next_for(members.turns(), core, now) {
+            let wanted_by = |index: usize| Time::from_nanos(members.wanted_by_ns[index].load(Relaxed));
+            match queues::next_for(members.turns(), wanted_by, core, now) {
                 Look::Overdue(index, turn) => {
                     if members.give(core, index, turn, now) {
                         idle_from = None;
@@ -199,7 +202,9 @@ impl Common {
 impl Members {
     fn new(all: Vec<Arc<Member>>) -> Self {
         let now = sys::now();
-        Self { turns: all.iter().map(|member| member.turn(now).word().into()).collect(), all }
+        let turns = all.iter().map(|member| member.turn(now).word().into()).collect();
+        let wanted_by_ns = all.iter().map(|member| member.page.wanted_by().as_nanos().into()).collect();
+        Self { all, turns, wanted_by_ns }
     }
 
     fn turns(&self) -> impl Iterator<Item = Turn> {
@@ -210,6 +215,7 @@ impl Members {
     fn look_at(&self, index: usize, now: Time) -> Turn {
         let (turn, known) = (self.all[index].turn(now), &self.turns[index]);
         if known.load(Relaxed) != turn.word() {
+            self.wanted_by_ns[index].store(self.all[index].page.wanted_by().as_nanos(), Relaxed);
             known.store(turn.word(), Relaxed);
         }
         turn

@@ -36,6 +36,7 @@ const DUE_SHIFT: u32 = CORE_BITS + 3;
 enum Word {
     Turn,
     PostedAt,
+    WantedBy,
     Tick,
     RenewedAt,
     QueueMovedAt,
@@ -149,6 +150,15 @@ impl Page {
     pub fn set_turn(&self, turn: Turn, now: Time) {
         self.store(Word::PostedAt, now.as_nanos());
         self.store(Word::Turn, turn.0);
+    }
+
+    /// When a turn that awaits a call will have been as long in coming as is usual. It goes before [`Self::set_turn`].
+    pub fn set_wanted_by(&self, at: Time) {
+        self.store(Word::WantedBy, at.as_nanos());
+    }
+
+    pub fn wanted_by(&self) -> Time {
+        Time::from_nanos(self.load(Word::WantedBy))
     }
 
     pub fn tick(&self) -> Duration {

@@ -8,6 +8,8 @@ use super::page::{LONGEST_TURN, LONGEST_WAIT_FOR_CALL, Turn};
 
 /// A thread leaves a warm cache behind, so an idle core takes it only once it is this late.
 pub const LATE: Duration = Duration::from_micros(200);
+/// For the same reason a core prefers its own threads by this much.
+const OWN_LEAD: Duration = Duration::from_micros(500);
 /// A core is not idle if one of its own threads is due this soon.
 const SOON: Duration = Duration::from_micros(100);
 /// When no core is idle, a thread goes to one whose own have waited this much less. Otherwise a few would bear the whole shortage.
@@ -15,18 +17,27 @@ const UNEVEN: Duration = Duration::from_millis(4);
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Look {
-    /// The position and the turn of the thread that has waited longest.
+    /// The position and the turn of the thread to take.
     Overdue(usize, Turn),
     Nothing,
     NoTraffic,
 }
 
-/// What an idle core should do. It takes the thread that has waited longest, and prefers its own by [`LATE`]. But one that
-/// [goes first](Turn::goes_first) passes those as soon as it is due.
-pub fn next_for(turns: impl Iterator<Item = Turn>, core: usize, now: Time) -> Look {
-    let (mut best, mut is_taken) = (None, false);
+/// What an idle core should do. Of the threads that are due it takes one that [goes first](Turn::goes_first), or else the one
+/// whose turn is `wanted_by` the earliest time.
+///
+/// Hundreds are due at the same moment. If they went in any order, one that was early in the last tick and is late in this one
+/// would wait far longer than a tick. And on a full host, one that was so late that it skipped a tick would queue all over again.
+pub fn next_for(
+    turns: impl Iterator<Item = Turn>,
+    wanted_by: impl Fn(usize) -> Time,
+    core: usize,
+    now: Time,
+) -> Look {
+    let (mut best, mut has_traffic, mut is_taken) = (None, false, false);
     for (index, turn) in turns.enumerate().filter(|&(_, turn)| turn != Turn::NONE) {
         let is_own = turn.core() == core;
+        has_traffic = true;
         // Its timer is about to wake it here.
         is_taken |= is_own && !turn.awaits_call() && !turn.is_under_way() && turn.due() <= now + SOON;
         let at = match (is_own, turn.awaits_call()) {
@@ -34,13 +45,16 @@ pub fn next_for(turns: impl Iterator<Item = Turn>, core: usize, now: Time) -> Lo
             (true, false) => Time::NEVER,
             (false, _) => turn.due() + if turn.goes_first() { LATE / 4 } else { LATE },
         };
-        let rank = (!(turn.goes_first() && at <= now), at, index, turn);
-        best = best.filter(|best| *best < rank).or(Some(rank));
+        if at <= now {
+            let by = if turn.awaits_call() { turn.due().max(wanted_by(index)) } else { turn.due() };
+            let rank = (!turn.goes_first(), if is_own { by } else { by + OWN_LEAD }, index, turn);
+            best = best.filter(|best| *best < rank).or(Some(rank));
+        }
     }
-    match best {
+    match best.filter(|_| !is_taken) {
+        Some((.., index, turn)) => Look::Overdue(index, turn),
+        None if has_traffic => Look::Nothing,
         None => Look::NoTraffic,
-        Some((_, at, ..)) if is_taken || now < at => Look::Nothing,
-        Some((_, _, index, turn)) => Look::Overdue(index, turn),
     }
 }
 
@@ -106,21 +120,34 @@ mod tests {
         threads.iter().map(move |&(core, late_us)| Turn::new(due(late_us), core))
     }
 
+    /// On core 0, if every thread wants its turn when that is due.
+    fn look(turns: impl Iterator<Item = Turn>) -> Look {
+        next_for(turns, |_| Time::ZERO, 0, NOW)
+    }
+
+    #[test]
+    fn of_threads_that_are_due_the_one_whose_packets_have_waited_longest_goes_first() {
+        // The second was so late for the last tick that it skipped one, and the last is not due yet.
+        let due = turns(&[(1, 3000), (1, 1000), (1, 1000), (1, -1000)]).map(|it| it.awaiting_call(true));
+        let wanted_by = |index: usize| NOW + Duration::from_millis([4, 1, 6, 0][index]);
+        assert!(matches!(next_for(due, wanted_by, 0, NOW), Look::Overdue(1, _)));
+    }
+
     #[test]
     fn an_idle_core_takes_the_latest_thread_unless_one_of_its_own_is_due() {
-        let taken = |threads| match next_for(turns(threads), 0, NOW) {
+        let taken = |threads| match look(turns(threads)) {
             Look::Overdue(index, _) => Some(index),
             Look::Nothing | Look::NoTraffic => None,
         };
         assert_eq!(taken(&[(1, 300), (2, 900), (0, -2000)]), Some(1));
         assert_eq!(taken(&[(1, 300), (2, 900), (0, -50)]), None);
         assert_eq!(taken(&[(1, 100)]), None);
-        assert_eq!(next_for([Turn::NONE].into_iter(), 0, NOW), Look::NoTraffic);
+        assert_eq!(look([Turn::NONE].into_iter()), Look::NoTraffic);
     }
 
     #[test]
     fn a_free_core_calls_threads_in_the_order_of_their_turns_and_its_own_a_little_sooner() {
-        let called = |threads| match next_for(turns(threads).map(|it| it.awaiting_call(true)), 0, NOW) {
+        let called = |threads| match look(turns(threads).map(|it| it.awaiting_call(true))) {
             Look::Overdue(index, _) => Some(index),
             Look::Nothing | Look::NoTraffic => None,
         };
@@ -135,7 +162,7 @@ mod tests {
         for mark in [|turn: Turn| turn.awaiting_call(true).going_first(true), Turn::under_way] {
             let called = |late_us| {
                 let waiting = turns(&[(0, 3000)]).map(|it| it.awaiting_call(true));
-                match next_for(waiting.chain(turns(&[(1, late_us)]).map(mark)), 0, NOW) {
+                match look(waiting.chain(turns(&[(1, late_us)]).map(mark))) {
                     Look::Overdue(index, _) => Some(index),
                     Look::Nothing | Look::NoTraffic => None,
                 }

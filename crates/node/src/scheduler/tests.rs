@@ -150,7 +150,7 @@ fn a_thread_that_is_never_called_wakes_by_itself_and_then_keeps_to_its_own_timer
     let page = Page::map(&files[0], nix::unistd::gettid()).unwrap();
     page.set_tick(tick::LONGEST);
     let awaited_a_call = |()| {
-        client.await_turn([], sys::now());
+        client.await_turn([], sys::now(), sys::now());
         page.turn().awaits_call()
     };
     assert_eq!([(); 3].map(awaited_a_call), [true, true, false]);
