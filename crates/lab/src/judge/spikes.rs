@@ -26,6 +26,18 @@ pub(super) fn describe(case: &Case) -> Vec<Spike> {
     }
     let mut worst = Vec::from_iter(worst.into_values());
     worst.sort_by_key(|sample| Reverse(sample.delay));
+    if let Ok(dir) = std::env::var("X_TRACE") {
+        let us = ferry_node::scheduler::trace::us;
+        let shards = case.recording.config.edge.routes.first().map_or(1, |it| it.via.len());
+        let mut text = format!("{}\n", us(case.recording.measured.first));
+        for it in worst.iter().take(40) {
+            let wait = Span::between(it.scheduled.first, it.scheduled.first + it.delay);
+            let met = case.timeline.tenures(it.slot).iter().filter(|t| case.timeline.on_path(t, it.switch).meets(wait));
+            let workers: Vec<_> = met.map(|t| t.owner.worker.to_string()).collect();
+            text += &format!("{} {} {} {} {}\n", us(it.scheduled.first), it.delay.as_micros(), ShardId::of(it.slot, shards as u32).index, it.switch.unwrap(), workers.join(" "));
+        }
+        std::fs::write(format!("{dir}/worst"), text).unwrap();
+    }
     worst.into_iter().take(MOST_SPIKES).map(|worst| spike(case, worst, slow())).collect()
 }
 

@@ -75,6 +75,7 @@ impl Client {
         wanted_by: Time,
     ) -> [bool; N] {
         const { assert!(N <= MOST_SOURCES) };
+        super::trace::DUE.set(due);
         // A host with no tick has cores to spare, and there a timer is prompter.
         let calls = |it: &&Joined| !it.page.tick().is_zero() && self.missed_calls < MOST_MISSED_CALLS;
         let Some(Joined { page, bell, .. }) = self.joined.as_ref().filter(calls) else {

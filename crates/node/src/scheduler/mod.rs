@@ -24,6 +24,7 @@ mod page;
 mod queues;
 mod registry;
 mod tick;
+pub mod trace;
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -167,6 +168,7 @@ impl Common {
 
     /// Runs only when its core has nothing else to do, so it shares no lock with any other thread.
     fn poll_when_idle(&self, position: usize, lists: &Receiver<Arc<Members>>) {
+        if crate::knob!("X_SLICE", 0) > 0 { sys::run_whole_turns(0); }
         sys::run_only_when_idle();
         let (core, mut members) = (self.cores.list()[position], Arc::<Members>::default());
         // The processor time since which the core has had nothing to do.

@@ -48,6 +48,7 @@ impl Worker {
             Some(state) if state.source.is_holding() => Duration::ZERO,
             // It must not rest for a whole tick while its switches have more for it.
             Some(state) if state.overload.is_pressed() => self.moderation.own_delay(),
+            Some(state) if state.timing.is_large && state.slots.count() == 0 && state.open_moves() == 0 && crate::ab!("AB_IDLE", 0, state.cx.now) => self.moderation.delay.max(self.moderation.host_tick / 2),
             _ => self.moderation.delay,
         }
     }
