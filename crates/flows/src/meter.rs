@@ -49,7 +49,7 @@ impl Charge {
     /// It takes no branch on the flow's kind or direction.
     #[inline(always)]
     pub(crate) fn of_ipv4(flow: &Flow, way: Way, bytes: usize) -> Self {
-        let vip = select_unpredictable(flow.kind.is_nat(), 0, pack(flow.server(), flow.kind));
+        let vip = select_unpredictable(way.is_nat(), 0, pack(flow.server(), flow.kind));
         Self::new(vip, flow.inside(), way, bytes)
     }
 
@@ -76,28 +76,54 @@ impl Charge {
     }
 }
 
-/// One worker's counts since they were last taken. A packet takes one lookup.
+/// The translated packets of a network with a lower number than this are counted in a list, which then takes 2 MiB at most.
+const LISTED_NETWORKS: usize = 1 << 16;
+
+/// One worker's counts since they were last taken.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Meter {
+    /// Those of translated packets, by the number of their network. The first stands for no network, and is never read.
+    listed: Vec<Volumes>,
+    /// All others.
     volumes: HashMap<(Network, u64), Volumes>,
     /// By their [digests](digest()).
     ipv6_vips: HashMap<u64, (SocketAddr, Protocol)>,
 }
 
 impl Meter {
-    /// For packets that have left.
+    /// For packets that have left. With thousands of tenants most of the list is not in the cache, and in a short loop with no
+    /// branch those misses overlap.
     #[inline]
     pub fn count(&mut self, charges: &[Charge]) {
-        for &charge in charges {
-            match self.volumes.get_mut(&(charge.inside, charge.vip)) {
-                Some(volumes) => charge.add_to(volumes),
-                None => self.count_first(charge),
+        if self.listed.is_empty() {
+            self.listed.push(Volumes::default());
+        }
+        for charges in charges.chunks(u64::BITS as usize) {
+            let mut unlisted = 0_u64;
+            for (bit, &charge) in charges.iter().enumerate() {
+                let number = charge.inside.0 as usize;
+                let place = select_unpredictable((charge.vip == 0) & (number < self.listed.len()), number, 0);
+                charge.add_to(&mut self.listed[place]);
+                unlisted |= u64::from(place == 0) << bit;
+            }
+            while unlisted != 0 {
+                let charge = charges[unlisted.trailing_zeros() as usize];
+                match self.volumes.get_mut(&(charge.inside, charge.vip)) {
+                    Some(volumes) => charge.add_to(volumes),
+                    None => self.count_first(charge),
+                }
+                unlisted &= unlisted - 1;
             }
         }
     }
 
     #[cold]
     fn count_first(&mut self, charge: Charge) {
+        let number = charge.inside.0 as usize;
+        if charge.vip == 0 && (1..LISTED_NETWORKS).contains(&number) {
+            self.listed.resize(self.listed.len().max(number + 1), Volumes::default());
+            return charge.add_to(&mut self.listed[number]);
+        }
         charge.add_to(self.volumes.entry((charge.inside, charge.vip)).or_default());
     }
 
@@ -114,13 +140,16 @@ impl Meter {
 
     /// Moves its counts to the ledger.
     pub fn empty_into(&mut self, ledger: &mut Ledger) {
-        for (&(inside, vip), &[outbound, inbound]) in &self.volumes {
+        let listed = (0..).map(|number| (Network(number), 0)).zip(&self.listed).skip(1);
+        let used = listed.filter(|(_, volumes)| volumes.iter().any(|it| it.packets > 0));
+        for ((inside, vip), &[outbound, inbound]) in used.chain(self.volumes.iter().map(|(&key, it)| (key, it))) {
             for account in self.owners_of(Charge { vip, inside, bytes_and_way: 0 }).accounts() {
                 let counts = ledger.of(account);
                 counts.outbound.add(outbound);
                 counts.inbound.add(inbound);
             }
         }
+        self.listed.fill(Volumes::default());
         self.volumes.clear();
     }
 }

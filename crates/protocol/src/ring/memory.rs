@@ -36,6 +36,11 @@ impl ReadOnly {
     }
 
     #[inline]
+    pub fn address(&self, word: usize) -> usize {
+        prefetch::address(self.0.words(), word)
+    }
+
+    #[inline]
     pub fn run_header(&self, capacity: u64, at: Position) -> RunHeader {
         Runs::of(&self.0, capacity).header(at)
     }

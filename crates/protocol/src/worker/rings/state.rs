@@ -24,6 +24,10 @@ pub struct Rings {
     /// What is left of this pass: each switch, and how many words to leave unread.
     pub(super) pass: VecDeque<(SwitchId, u64)>,
     pub(super) leaves_some: bool,
+    /// The addresses of the pass's runs that have yet to be prefetched.
+    unfetched: VecDeque<std::ops::Range<usize>>,
+    /// How many bytes have been prefetched and not read.
+    fetched_bytes: usize,
     /// The words and the packets that this pass has read.
     pub(super) read: (u64, u64),
     /// Whether the pass has taken more than one turn, so that much may have been written since it began.
@@ -118,6 +122,7 @@ impl Rings {
     }
 
     pub(super) fn begin_pass(&mut self, releases: &mut Releases, now: Time, packets_per_turn: u64) {
+        ferry_flows::Guess::turn_knobs();
         let (words, packets) = std::mem::take(&mut self.read);
         let most_words = packets_per_turn * WORDS_PER_PASS.max(TURNS_PER_PASS * words / packets.max(1));
         let since = std::mem::replace(&mut self.looked_at, now);
@@ -146,6 +151,13 @@ impl Rings {
             self.pass.iter_mut().for_each(|(_, leave)| *leave = 0);
             self.looks.clear();
         }
+        self.unfetched.clear();
+        self.unfetched.extend(self.pass.iter().filter_map(|&(switch, leave)| {
+            let (_, reader) = self.readers[switch.index()].as_ref()?;
+            Some(reader.addresses(reader.unread().saturating_sub(leave)))
+        }));
+        self.fetched_bytes = 0;
+        self.note_read(0);
         (0..=RINGS_AHEAD).for_each(|position| self.prefetch(position));
     }
 
@@ -167,10 +179,41 @@ impl Rings {
         self.leaves_some = true;
     }
 
+    /// Asks for so many more bytes of the pass.
+    #[inline]
+    pub fn prefetch_runs(&mut self, mut bytes: usize) {
+        while bytes > 0
+            && let Some(run) = self.unfetched.front_mut()
+        {
+            let (start, end) = (run.start, run.end.min(run.start + bytes));
+            (start & !63..end).step_by(64).for_each(ferry_flows::Guess::distant_at);
+            (run.start, bytes) = (end, bytes - (end - start));
+            self.fetched_bytes += end - start;
+            if end == run.end {
+                self.unfetched.pop_front();
+                if ferry_flows::Guess::knob(7) == 1 && self.unfetched.len().is_multiple_of(8) {
+                    self.unfetched.iter().take(8).for_each(|run| ferry_flows::prefetch::distant_at(run.start));
+                }
+            }
+        }
+    }
+
+    /// Keeps the prefetching ahead of the reading.
+    #[inline]
+    pub(super) fn note_read(&mut self, bytes: usize) {
+        if ferry_flows::Guess::knob(3) == 0 {
+            return;
+        }
+        if self.fetched_bytes < bytes + 4096 {
+            self.prefetch_runs(bytes + 8192 - self.fetched_bytes);
+        }
+        self.fetched_bytes = self.fetched_bytes.saturating_sub(bytes);
+    }
+
     /// For the ring at this position in the pass.
     #[inline]
     fn prefetch(&self, position: usize) {
-        if let Some(&(switch, leave)) = self.pass.get(position)
+        if ferry_flows::Guess::knob(3) == 0 && let Some(&(switch, leave)) = self.pass.get(position)
             && let Some((_, reader)) = &self.readers[switch.index()]
         {
             reader.prefetch_runs(reader.unread().saturating_sub(leave));
