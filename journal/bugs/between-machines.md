@@ -3,20 +3,22 @@ status = "open"
 severity = "medium"
 breaks = ["B8", "B14"]
 harm = "lost packets"
-summary = "On separate machines the tier has passed one run of four. One lost 58,916 packets, for a reason that is not known."
-when = "A tier of about 3 Mpps is rescaled on separate machines, whose network drops some datagrams."
-effect = "Packets wait for over 50 ms, and once did for 6.4 s. One run lost packets."
+summary = "On separate machines the large tier has not passed, and it shed 294 packets in one run of three."
+when = "A large tier is rescaled on separate machines, whose network stalls for over 100 ms at times."
+effect = "Packets wait for up to 280 ms, and a few can be shed as an instance finishes giving up slots."
 remedy = "Try a rescale under load on your own network before you rely on it."
 mechanism = "Links between nodes"
 +++
-# between-machines: across machines, runs have lost packets and fallen seconds behind
+
+# between-machines: across machines, packets are late, and a few have been shed
 
 ## How it showed
-In [the runs on a real network](../runs/real-network.md), the last build passed one run of four, at an eighth of the large tier's size. Two held a packet up for 59 and 128 ms. One lost 58,916 packets that had not been shed, while the network dropped at least 543 datagrams.
-In an earlier run four switches fell 6.4 s behind with one worker.
+In [three runs of the whole tier on chosen hosts](../runs/many-hosts-and-their-network.md), the longest delays were 227 to 279 ms, while the network delayed its own probes by 117 to 184 ms.
+In one of them a worker's packets were 218 ms late and 294 were shed, with no stall of the network or of a host to explain it.
 
 ## Cause
-Not known. The lost packets may all have been in the bundles that the network dropped, which was not counted. The four switches shared a host, so the path between two hosts is the suspect there.
+Most of the delay comes with the network's stalls. So did the losses and the lags of a second in other runs, which [earlier runs](../runs/real-network.md) could not account for.
+The shedding is not traced. It began just after the suspected instance had given up its last slots, so what a source does at the end of its moves is the first thing to time.
 
 ## Tests
 None. It needs several machines, and has not been traced.
