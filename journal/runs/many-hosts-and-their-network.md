@@ -47,7 +47,7 @@ In 1005 that host's device dropped 560 datagrams. In 1101 the switches were also
 - In 1102 a slow host's switch shed for workers whose hosts were sound. That was [a bug](../bugs/slow-switch-sheds.md), which is mended. In 1205 a host of switches lost up to 1.4 cores, and nothing was shed.
 - **In 1203 one worker's packets were suddenly 218 ms late, at 6.3 s, while no probe was over 37 ms late.** The late probes all went to one host, which had nothing stolen. Its instance had given up its last slots 30 ms before. This is [not traced](../bugs/between-machines.md).
 
-**Late packets came with late probes.** But for that moment, each of the longest delays that we looked at had a late probe at its time. The probe was from a third as late as the packet to nearly as late.
+**Late packets came with late probes.** But for that moment, each of the longest delays that we looked at had a late probe at its time. In the three final runs the probe was a third to three quarters as late as the packet.
 A packet crosses three paths, and queues behind what a stall has piled up, so we cannot say how much of the rest is Ferry's.
 
 ## What stands in the way
