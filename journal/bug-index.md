@@ -247,7 +247,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 ## Links between nodes
 
 - [ageless-packet](bugs/ageless-packet.md): a packet can wait for ever for its age
-- [between-machines](bugs/between-machines.md) (**open**): across machines, runs have lost packets and fallen seconds behind
+- [between-machines](bugs/between-machines.md) (**open**): across machines, packets are late, and a few have been shed
 - [changed-core](bugs/changed-core.md): a worker that changes cores overtakes its own packets
 - [core-wait](bugs/core-wait.md) (**requirement**): on a machine with no core to spare, a move pauses flows for over 50 ms
 - [deadline-40](bugs/deadline-40.md) (**open**): `hold_deadline = "40ms"` breaks the 50 ms
@@ -681,6 +681,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [two-routers-fragments](bugs/two-routers-fragments.md): fragments that come by two outside routers are never joined
 - [unchecked-joins](bugs/unchecked-joins.md): three kinds of joined packet were never checked, and could carry another tenant's bytes
 - [urgent-data](bugs/urgent-data.md): cutting a segment changed a stream that had urgent data
+- [vxlan-past-its-rate](bugs/vxlan-past-its-rate.md) (**open**): `eighth-vxlan` no longer passes
 - [xdp-shared-filter](bugs/xdp-shared-filter.md): AF_XDP bypassed filters that it should have given way to
 - [xdp-unseen-bpf](bugs/xdp-unseen-bpf.md) (**open**): a switch finds BPF programs only when it starts
 

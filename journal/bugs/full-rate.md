@@ -3,9 +3,9 @@ status = "open"
 severity = "high"
 breaks = ["B3", "B14", "P17", "P119"]
 harm = "lost packets"
-summary = "The large tier does not pass every time: on a busy machine a scale can delay packets by over 50 ms."
+summary = "On one machine the large tier can delay packets by over 50 ms with a death in mid-rescale, and with a carrier's settings it can shed them even at 10 Mpps."
 when = "Harborline's example runs at 25 Mpps on one machine of 32 cores whose neighbours slow it, or has the NAT log on or thousands of named tenants, or loses an instance in mid-rescale."
-effect = "A scale can delay packets by 90 to 200 ms, and a failover during one by up to 350. On a still slower machine, or with the NAT log, it can be seconds, and packets are shed. Nor has that tier passed on separate machines."
+effect = "A failover during a scale can delay packets by up to 110 ms. On a much slower machine, or with the NAT log, named tenants and large packets together, it can be seconds, and packets are shed."
 remedy = "Size a tier by the measured rates."
 +++
 
@@ -54,8 +54,8 @@ which the simulator does not have. What a full machine does to a pause has its r
 `a_review_builds_no_new_list_while_the_switches_stay_the_same` in `crates/protocol/src/age/watermark.rs` is for the cause that is mended.
 
 ## Where it stands
-With [a tick](../decisions/the-hosts-tick.md), [rounds](../decisions/rounds.md) and cheaper packets, c2aeeec7 carries the full rate and [passes three runs of five](../runs/the-evening.md). It shed nothing in them. The two failures had 3 and 8 s stolen, and delays of 87 and 201 ms.
-Half the rate, and 5 Mpps over UDP, each passed three of three. [The NAT log or named tenants](../decisions/nat-log-cost.md) take the room that is left. The sections above are from before all that.
+With [one turn at a time on each core](../decisions/one-turn-a-core.md), a3530806 [passes ten runs of ten](../runs/the-evening-with-a-shorter-tick.md) on a quiet machine, and `harborline-killed` two of five.
+[With a carrier's settings](../runs/real-settings.md) it passes two of five at 10 Mpps, and two of the others shed packets as they began. A machine that loses 80 s of its cores' time in a run still falls seconds behind. The other sections are from before all that.
 
 ## Before format 9
 [At fa8572a1](../runs/earlier-performance.md#at-fa8572a1-with-format-7), on 32 cores of an EPYC of family 25, in turn with 8a53ebb8:
