@@ -16,7 +16,7 @@ mechanism = "The edge"
 [In turn with 2c715550](../runs/the-evening-with-a-shorter-tick.md), which passed three runs of three, it failed all three, and lost 0.5 to 9.3 million packets. A switch took 2,260 to 2,880 ns a packet, against 1,180 to 1,560.
 
 ## Cause
-That is what [the loss of receive offload](../decisions/no-receive-offload.md#what-it-costs) was measured to cost on long runs, and it fills a switch's core at this rate. On a busy machine 2f946ca2 cost about as much as a3530806, so the later work on speed did not cause it.
+That is what [the loss of receive offload](../decisions/no-receive-offload.md#what-it-costs) was measured to cost on long runs, and it fills a switch's core at this rate. In two rounds at half the rate, on a machine that lost much time, a switch took about 1,720 ns at 2c715550, 2,340 at 2f946ca2 and 2,570 at a3530806. So most of it came before the work on speed. That may have added a tenth, which has not been traced.
 The packets were probably dropped by the switches' full sockets, which was not checked.
 
 ## A fix to try

@@ -23,6 +23,14 @@ The judge takes the median delay at rest off the longest, so a run can pass with
 
 The two that collapsed carried 9 to 15 Mpps for much of their time, and have no report. Their runner was limited to 24 GB of private address space, most of which its shards reserve at the start, and its lists of findings and of delays then outgrew that.
 
+These three are of a3530806, with its own profile, at full length, on a machine that ran nothing else. None lost a packet.
+
+| fabric | Mpps | seed | stolen, s | verdict | ns in instance + switch + runner | idle cores | longest delay of a moved flow, ms | settled, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| rings | 22 | 104149294 | 0.7 | fail: delay | 655 + 312 + 322 | 1.4 | 61 | 7.69, 6.37 |
+| rings | 25 | 27820747 | 0.5 | pass | 588 + 257 + 303 | 1.1 | 58 | 7.40, 8.45 |
+| UDP | 11 | 19062496 | 0.8 | pass | 1,237 + 859 + 386 | 1.3 | 60 | 6.36, 6.21 |
+
 ## What stands in the way
 
 Processor time does. The run at 28 Mpps took 29.3 cores for its packets and left 0.6 idle, so its scales crawled. At the 925 ns of the best run, 50 Mpps would take 46 cores. To fit in 29 a packet must take 580 ns, as it did [on family 26](where-the-time-goes.md).

@@ -92,6 +92,38 @@ A thread that is asleep waits for the next tick.
 - A packet's delay is set by [the tick of 8 ms](../decisions/the-hosts-tick.md). Half of this machine is idle at rest, but a scale adds five to seven cores, and with a tick of 4 ms an earlier build then filled the host.
 - A scale's length is set by [its rounds](../decisions/rounds.md), which spread that load. The copies are one of those cores. The rest goes to packet threads, and has not been split by cause.
 
+## On family 25, before and after the shorter tick
+
+One run of each build, with its own profile, on two machines. 2f946ca2 (seed 910308726) failed, with 19 s stolen. a3530806 (seed 172349186) passed, with 1 s. So the columns do not show a gain: [runs in turn](the-evening-with-a-shorter-tick.md) do that. The limits are those of family 26.
+
+| | 2f946ca2 | a3530806 | limit |
+| --- | --- | --- | --- |
+| ns a packet in instance, switch and runner | 461 + 255 + 292 | 552 + 325 + 277 | 350 |
+| seconds to scale to 64 and to 40 | 2.37, 5.30 | 6.49, 6.19 | 0.7 |
+| their copies' processor time, s | 1.7, 2.9 | 2.3, 2.3 | 0.7 |
+| a quiet packet's delay: typical, slowest 1%, longest, ms | 14.1, 35.8, 110 | 9.5, 17.9, 37.5 | 3, and 6 at most |
+| a moved packet's | 15.6, 54.9, 147 | 11.0, 20.0, 40.8 | about 10 at most |
+| a slot's pause | 10.7, 32.8, 36.8 | 8.5, 14.9, 15.8 | 4 |
+
+| seconds, of 64 instances, at a3530806 | to 64: half | 90% | last | to 40: half | 90% | last |
+| --- | --- | --- | --- | --- | --- | --- |
+| last move planned | 5.95 | 6.14 | 6.34 | 5.83 | 6.03 | 6.03 |
+| last pre-copy done | 6.01 | 6.20 | 6.40 | 5.90 | 6.09 | 6.09 |
+| last flip logged | 6.05 | 6.24 | 6.42 | 5.91 | 6.11 | 6.12 |
+
+| packet threads at a3530806, up to the 90% | cores | computing | in sockets | elsewhere in the kernel | on disk | waiting for a core | asleep |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| instances, at rest | 13.4 | 18.2% | 1.9% | 0.9% | 0 | 5.8% | 73.2% |
+| instances, scale to 64 | 13.8 | 18.5% | 2.1% | 0.9% | 0 | 3.9% | 74.6% |
+| switches, at rest | 7.4 | 2.7% | 0.6% | 0.4% | 0 | 0.4% | 95.9% |
+| switches, scale to 64 | 8.2 | 3.1% | 0.6% | 0.4% | 0 | 1.6% | 94.3% |
+| runner, at rest | 6.8 | 44.9% | 10.0% | 1.5% | 0 | 1.2% | 42.3% |
+| runner, scale to 64 | 7.1 | 46.4% | 10.9% | 1.7% | 0 | 2.2% | 38.7% |
+
+**Why the last were last.** The tail is 0.18 s at most. In the scale to 64 the last three had 9 to 18 moves, where the median had five. In the scale to 40 two of them had a quarter more flows than the median.
+
+**What stands in the way.** The cores are full: packet threads take 28 at rest and 29 in a scale. The median instance is in a move for under half a second of the six, since a scale is paced by the idle time that is left. So the next gain is a cheaper turn or a cheaper packet, and [neither has one large part](doubled-evening.md#what-stands-in-the-way).
+
 ## Beyond 25 Mpps, and on a host that is being stolen from
 
 Each row is one run of f523e5e4. A run is 30 s on 32 cores, or 960 s of processor time.
