@@ -470,6 +470,7 @@ Each bug is filed under the mechanism that its first test exercises. Those with 
 - [two-floods](bugs/two-floods.md) (**open**): a link keeps only one flood from delaying the other packets
 - [uneven-shedding](bugs/uneven-shedding.md): a run reports that moving slots shed more than the others
 - [unreported-overload](bugs/unreported-overload.md): the judge ends a killed worker's overload too soon
+- [untraced-under-crowding](bugs/untraced-under-crowding.md) (**open**): failures on a crowded machine that nobody has traced
 - [viewer-crowds-operator](bugs/viewer-crowds-operator.md): beside many viewers, a slow leader answers no command
 - [viewer-stalls-leader](bugs/viewer-stalls-leader.md): a viewer's token keeps a dead instance from ever getting heirs
 - [worn-out-server](bugs/worn-out-server.md) (**open**): one tenant can keep all the others from one server
