@@ -16,7 +16,7 @@ mechanism = "Overload and floods"
 - `rescue-small` [passed 9 runs of 11](../decisions/lines-in-flight.md) where 2421a3bb passed 3 of 3, and in one a packet took 868 ms.
 - A variant of `autoscaler` [shed packets in three runs of four](shrink-meets-death.md), where the build before it shed in none of four.
 - An independent check of [bulk-change](bulk-change.md) was once told that "there is no instance to take the flows", and so proved nothing. It held when it was run again.
-- The test that fuzzes the API failed once, in a network namespace with only a loopback device. It passed in both runs of `make test` after that.
+- The test that fuzzes the API failed once, in a network namespace with only a loopback device. It has not failed in `make test`.
 
 ## Cause
 Not known. Crowding is the guess for the first three, and a regression is not ruled out.

@@ -92,4 +92,4 @@ This was before rings got their first pages beforehand, and before bundles had r
 
 ## On a machine that was being stolen from
 Another machine lost 79 and 80 s in two runs of a3530806. `harborline` under `tools/where-time-goes` (seed 383777705) shed 893,679 packets and was 2.6 s late. `harborline-50` at 25 Mpps (seed 123174139) carried 12.2, and shed 27 million.
-2c715550 was not run beside them.
+A third, of plain `harborline` (seed 1022111136), lost 106 s. It failed, with a delay of 482 ms and 87,263 packets shed. 2c715550 was not run beside them.
